@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 
 	"zephra.example/zephra/internal/control/position"
@@ -46,6 +47,7 @@ func codeReachUpdate(coder *codec.Codec, update *ReachUpdate) {
 	codec.Bool(coder, 5, &update.Physical.IsBounded)
 	codec.Int(coder, 6, &update.Physical.Min)
 	codec.Int(coder, 7, &update.Physical.Max)
+	codec.Int(coder, 8, &update.Physical.MaxScheduled)
 }
 
 // SavesReachBounds reports whether a command may have ReachUpdates.
@@ -77,6 +79,9 @@ func (b *ReachBounds) applyUpdate(update ReachUpdate, now UnixMilli) {
 			if physical := &open.Physical; physical.IsBounded {
 				physical.Min = update.Physical.LimitPower(physical.Min)
 				physical.Max = update.Physical.LimitPower(physical.Max)
+				if bound := update.Physical.MaxScheduled; bound != 0 {
+					physical.MaxScheduled = min(cmp.Or(physical.MaxScheduled, bound), bound)
+				}
 			} else {
 				*physical = update.Physical
 			}

@@ -13,6 +13,9 @@ import (
 type PhysicalReach struct {
 	lease.PowerRange
 	IsBounded bool
+	// MaxScheduled, unless zero, bounds the summed sales of the scope, and its summed purchases, as far as they cancel
+	// each other. It is set only if a limit or a stop has come after them, because admission accepts them by their sum.
+	MaxScheduled units.Watts `json:",omitempty"`
 }
 
 // LayerCount is the number of results of Kind.GetLayer.
@@ -66,24 +69,30 @@ func ListLowerLayerPowers(active []Claim) map[int][]units.Watts {
 	return lowerPowers
 }
 
-// ListCanceledSchedulePowers returns, by scope, the power by which its sales and purchases cancel each other.
-func ListCanceledSchedulePowers(active []Claim) map[int]units.Watts {
+// SumSchedulePowers returns, by scope, the summed purchases as Min and the summed sales as Max. It returns nil if no
+// scope has a purchase.
+func SumSchedulePowers(active []Claim) map[int]lease.PowerRange {
 	if !slices.ContainsFunc(active, func(claim Claim) bool { return claim.Kind == KindSchedule && claim.Power < 0 }) {
 		return nil
 	}
-	sums, canceled := map[int]lease.PowerRange{}, map[int]units.Watts{}
+	sums := map[int]lease.PowerRange{}
 	for index := range active {
 		if claim := &active[index]; claim.Kind == KindSchedule {
-			sum := sums[claim.Scope].Add(lease.PowerRange{}.Extend(claim.Power))
-			sums[claim.Scope], canceled[claim.Scope] = sum, min(sum.Max, -sum.Min)
+			sums[claim.Scope] = sums[claim.Scope].Add(lease.PowerRange{}.Extend(claim.Power))
 		}
 	}
-	return canceled
+	return sums
 }
 
-// IsZeroPower reports whether the batteries can run in neither direction. Only then do a sale and a purchase of their
-// scope not cancel each other.
-func (r PhysicalReach) IsZeroPower() bool { return r == PhysicalReach{IsBounded: true} }
+// ComputeUncanceled returns the amount that both the sales and the purchases of a scope lose, because its batteries were
+// unable to deliver what they cancel. sums is an element of SumSchedulePowers. Batteries that can run in neither
+// direction cancel nothing.
+func (r PhysicalReach) ComputeUncanceled(sums lease.PowerRange) units.Watts {
+	if r.MaxScheduled == 0 && r != (PhysicalReach{IsBounded: true}) {
+		return 0
+	}
+	return min(sums.Max, -sums.Min, max(sums.Max-r.MaxScheduled, -sums.Min-r.MaxScheduled, 0))
+}
 
 // LimitPower returns the part of power that is within r.
 func (r PhysicalReach) LimitPower(power units.Watts) units.Watts {

@@ -19,6 +19,7 @@ type blockingLimit struct {
 	// siteScope is the scope index of one of its sites.
 	siteScope int
 	blocked   allowance.Powers
+	savedAt   fleet.UnixMilli
 }
 
 // blockingLimits caches the result of listBlockingLimits.
@@ -71,7 +72,8 @@ func (l *leader) listBlockingLimits(command *fleet.Command) []blockingLimit {
 		limit := &book.Limits[sum.enclosing[0]]
 		passed := sum.reach.Min(limit.GetPower(command.Time))
 		if passed != sum.reach {
-			cache.limits = append(cache.limits, blockingLimit{limit.Scope, sum.siteScope, sum.reach.Subtract(passed)})
+			blocked := sum.reach.Subtract(passed)
+			cache.limits = append(cache.limits, blockingLimit{limit.Scope, sum.siteScope, blocked, limit.SavedAt})
 		}
 		if len(sum.enclosing) > 1 {
 			sums[sum.enclosing[1]].reach = sums[sum.enclosing[1]].reach.Add(passed)

@@ -35,13 +35,14 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 		}
 	}
 	lowerPowersByScope := position.ListLowerLayerPowers(claims)
-	canceledPowers := position.ListCanceledSchedulePowers(claims)
+	scheduleSums := position.SumSchedulePowers(claims)
 	reaches := l.newTargetReaches(targets, claims)
 	for index := range targets {
 		target := &targets[index]
 		open, mayCarry := bounds.FindOpen(target.Region), reaches.affectsOuterClaim(index)
 		lowerPowers := lowerPowersByScope[target.Region]
-		canceled := canceledPowers[target.Region]
+		scheduled := scheduleSums[target.Region]
+		canceled := min(scheduled.Max, -scheduled.Min)
 		if open == nil && !mayCarry && len(lowerPowers) == 0 && canceled == 0 ||
 			open != nil && (command.Time-open.Start).GetOffset().Abs() < minReachBoundAge {
 			continue
@@ -53,18 +54,19 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 		if len(lowerPowers) > 0 || canceled > 0 {
 			physical.PowerRange = l.computePhysicalReach(target.Region, command)
 		}
-		// Admission accepts opposite schedules by their sum, so they may cancel more than any reach above zero.
-		if canceled > 0 && max(physical.Max, -physical.Min) <= tolerance {
+		if canceled > 0 && getMaxMagnitude(physical.PowerRange) <= tolerance {
 			physical.PowerRange, lowerPowers = lease.PowerRange{}, append(lowerPowers, canceled, -canceled)
+		} else if canceled > 0 && getMaxMagnitude(scheduled) > getMaxMagnitude(physical.PowerRange)+tolerance {
+			physical.MaxScheduled = l.computeMaxScheduled(target.Region, scheduled, physical.PowerRange, claims, command)
 		}
-		physical.IsBounded = slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
+		physical.IsBounded = physical.MaxScheduled != 0 || slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
 			return (power - physical.Clamp(power)).Abs() > tolerance
 		})
 		if !physical.IsBounded {
 			physical = position.PhysicalReach{}
 		}
 		isPhysicalSaved := saved.Physical.IsBounded == physical.IsBounded &&
-			(canceled == 0 || saved.Physical.IsZeroPower() == physical.IsZeroPower()) &&
+			(saved.Physical.ComputeUncanceled(scheduled)-physical.ComputeUncanceled(scheduled)).Abs() <= tolerance &&
 			!slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
 				return (saved.Physical.LimitPower(power) - physical.LimitPower(power)).Abs() > tolerance
 			})

@@ -2,6 +2,7 @@ package round
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -102,16 +103,56 @@ func TestOppositeSchedulesAcceptedUnderALimitHaveNoReachBound(t *testing.T) {
 	require.Empty(t, f.State.Schedules.Risks)
 }
 
-func TestKnownIssueOppositeSchedulesCancelOnlyWhatALaterLimitLeaves(t *testing.T) {
+func TestOppositeSchedulesCancelOnlyWhatALaterLimitLeaves(t *testing.T) {
 	const power = 180 * units.Kilowatt
 	f := newLimitedGroups(t)
+	getReach := func() position.Reach { return f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)) }
 	f.startOppositeSchedules(power, -power)
 	f.setLimit(power/10, power/10)
 	f.advanceTime(5 * time.Second)
-	reach := f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).Physical
-	expectedfailure.Run(t, "credited power", func(t require.TestingT) {
-		require.Equal(t, power/10, reach.LimitPower(power), "credited power")
-	})
+	require.Equal(t, power/10, getReach().Physical.LimitPower(power), "credited power")
+	require.Equal(t, power/10, getReach().Physical.MaxScheduled)
+	require.Len(t, f.State.Schedules.Risks, 2, "schedules at risk under the limit")
+
+	f.setLimit(testLimit, testLimit)
+	f.advanceTime(5 * time.Second)
+	require.Zero(t, getReach(), "reach after the limit is raised")
+}
+
+// Group a has five sites of 200 kW, under a limit of 500 kW. Its sales add up to 800 kW, and so do its purchases.
+func TestOppositeSchedulesLoseOnlyWhatALaterChangeTakes(t *testing.T) {
+	const power = 400 * units.Kilowatt
+	newScopeLimit := func(scope scopetree.Scope, power units.Watts) fleet.Change {
+		change := newLimit(power, power)
+		change.SetLimit.Name, change.SetLimit.Scope = scope.String(), scope
+		return change
+	}
+	var siteStops, siteLimits []fleet.Change
+	for index := range testGroupSize - 1 {
+		site := scopetree.Scope{SiteID: fmt.Sprint("site-", index)}
+		siteStops, siteLimits = append(siteStops, newStop(site, "maintenance")), append(siteLimits, newScopeLimit(site, 0))
+	}
+	for name, test := range map[string]struct {
+		changes  []fleet.Change
+		expected units.Watts
+	}{
+		"a higher limit":            {[]fleet.Change{newScopeLimit(scopetree.Scope{}, 2*testLimit)}, 0},
+		"a stop of another group":   {[]fleet.Change{newStop(scopetree.Scope{Path: groupPathB}, "maintenance")}, 0},
+		"a stop that leaves enough": {siteStops[:1], 0},
+		"a lower limit":             {[]fleet.Change{newScopeLimit(scopetree.Scope{}, power)}, testLimit - power},
+		"stops of most sites":       {siteStops, testLimit - testRatedPower},
+		"limits of most sites":      {siteLimits, testLimit - testRatedPower},
+	} {
+		f := newLimitedGroups(t)
+		f.startOppositeSchedules(slices.Repeat([]units.Watts{power / 2, -power / 2}, 4)...)
+		for _, change := range test.changes {
+			f.assertOutcome(change, "")
+		}
+		f.advanceTime(5 * time.Second)
+		physical := f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).Physical
+		require.Equal(t, test.expected, physical.ComputeUncanceled(lease.PowerRange{Min: -2 * power, Max: 2 * power}), name)
+		require.Equal(t, test.expected != 0, len(f.State.Schedules.Risks) == 8, "risks after %s", name)
+	}
 }
 
 func TestSaleBesideItsOwnSignalIsBoundedByTheLimitsInsideItsScope(t *testing.T) {

@@ -136,12 +136,12 @@ func (l *leader) sampleSales() {
 		state.targets, state.changedAt = interval.Targets, now
 	}
 	powers, active := l.dispatch.getPowers(), l.State.ListActiveClaims(now)
+	scheduleSums := position.SumSchedulePowers(active)
 	for index, shortfall := range position.ComputeSaleShortfalls(active, powers) {
 		sale := &active[index]
 		shortfall = l.attributeShortfall(sale, shortfall)
-		if sale.IsSale() && l.State.ReachBounds.GetReach(sale.Scope).Physical.IsZeroPower() &&
-			position.FindDisplacer(active, sale) == nil {
-			shortfall = sale.Power // Settlement credits nothing, even if an opposite trade keeps the scope on target.
+		if uncredited := computeUncreditedPower(active, sale, scheduleSums[sale.Scope]); uncredited > shortfall.Abs() {
+			shortfall = uncredited
 		}
 		if shortfall.Abs() <= sale.Power.Abs()/saleToleranceDivisor ||
 			shortfall.Abs() <= l.dispatch.sumRatedPower(sale.Scope)/ratedToleranceDivisor {

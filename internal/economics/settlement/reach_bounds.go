@@ -48,7 +48,12 @@ func (s Span) getReachEnergy(period Period) position.Reach {
 	}
 	s.Reach.PowerRange = lease.PowerRange{Min: convert(s.Reach.Min), Max: convert(s.Reach.Max)}
 	physical := &s.Reach.Physical
-	physical.PowerRange = lease.PowerRange{Min: convert(physical.Min), Max: convert(physical.Max)}
+	// A bound that rounds to zero would mean that the batteries cannot run, or that no schedule is bounded.
+	convertBound := func(power units.Watts) units.Watts {
+		return cmp.Or(convert(power), units.Watts(cmp.Compare(power, 0)))
+	}
+	physical.PowerRange = lease.PowerRange{Min: convertBound(physical.Min), Max: convertBound(physical.Max)}
+	physical.MaxScheduled = convertBound(physical.MaxScheduled)
 	return s.Reach
 }
 
@@ -58,7 +63,8 @@ func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period
 	if len(trades) < 2 || !trades[0].span.Reach.Physical.IsBounded {
 		return
 	}
-	reach := trades[0].span.getReachEnergy(segment).Physical.Extend(units.Watts(inner + sumEnergy(parts)))
+	physical := trades[0].span.getReachEnergy(segment).Physical
+	reach := physical.Extend(units.Watts(inner + sumEnergy(parts)))
 	requested, credited := inner, inner
 	for layer := range position.LayerCount {
 		var indexes []int
@@ -74,8 +80,8 @@ func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period
 		requested += sumEnergy(energies)
 		energy := units.WattHours(reach.Clamp(units.Watts(requested))) - credited
 		energies = divideEnergy(energy, energies)
-		if claimKinds[trades[indexes[0]].Kind] == position.KindSchedule && trades[0].span.Reach.Physical.IsZeroPower() {
-			removeCanceledEnergy(energies)
+		if claimKinds[trades[indexes[0]].Kind] == position.KindSchedule {
+			removeCanceledEnergy(energies, physical)
 		}
 		for member, part := range energies {
 			parts[indexes[member]] = part
@@ -84,13 +90,15 @@ func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period
 	}
 }
 
-// removeCanceledEnergy reduces the sales and the purchases of energies alike, until those of one direction are zero.
-func removeCanceledEnergy(energies []units.WattHours) {
+// removeCanceledEnergy reduces the sales and the purchases of energies alike, by what physical keeps them from
+// cancelling. physical is in watt-hours.
+func removeCanceledEnergy(energies []units.WattHours, physical position.PhysicalReach) {
 	sales, purchases := make([]units.WattHours, len(energies)), make([]units.WattHours, len(energies))
 	for index, energy := range energies {
 		sales[index], purchases[index] = max(energy, 0), max(-energy, 0)
 	}
-	excess := min(sumEnergy(sales), sumEnergy(purchases))
+	sums := lease.PowerRange{Min: -units.Watts(sumEnergy(purchases)), Max: units.Watts(sumEnergy(sales))}
+	excess := units.WattHours(physical.ComputeUncanceled(sums))
 	units.ReduceProportionally(sales, excess)
 	units.ReduceProportionally(purchases, excess)
 	for index := range energies {

@@ -93,16 +93,20 @@ func TestOppositeTradesOfOneScopeCancelOnlyReachableEnergy(t *testing.T) {
 func TestOppositeSchedulesCancelEachOtherOnlyIfTheirScopeCanRun(t *testing.T) {
 	hour := Period{End: 3_600_000}
 	for name, test := range map[string]struct {
-		reach    lease.PowerRange
-		metered  units.WattHours
-		expected [2]units.WattHours
+		reach        lease.PowerRange
+		maxScheduled units.Watts
+		metered      units.WattHours
+		expected     [2]units.WattHours
 	}{
-		"stopped": {},
-		"empty":   {lease.PowerRange{Min: -500}, 20, [2]units.WattHours{200, -180}},
-		"limited": {lease.PowerRange{Min: -50, Max: 50}, 20, [2]units.WattHours{200, -180}},
+		"stopped":                       {},
+		"empty":                         {lease.PowerRange{Min: -500}, 0, 20, [2]units.WattHours{200, -180}},
+		"limited":                       {lease.PowerRange{Min: -50, Max: 50}, 0, 20, [2]units.WattHours{200, -180}},
+		"limited later":                 {lease.PowerRange{Min: -50, Max: 50}, 50, 20, [2]units.WattHours{50, -30}},
+		"limited later below their sum": {lease.PowerRange{Min: -10, Max: 10}, 10, 10, [2]units.WattHours{10, 0}},
 	} {
 		inputs := Inputs{reachBounds: groupReachBounds([]fleet.ReachBound{{
-			End: hour.End, Range: test.reach, Physical: position.PhysicalReach{PowerRange: test.reach, IsBounded: true},
+			End: hour.End, Range: test.reach,
+			Physical: position.PhysicalReach{PowerRange: test.reach, IsBounded: true, MaxScheduled: test.maxScheduled},
 		}})}
 		var trades []Trade
 		for index, power := range []units.Watts{200, -180} {
@@ -120,7 +124,8 @@ func TestSpansWithAReachFitTheirRecords(t *testing.T) {
 	const start, power = fleet.UnixMilli(1_800_000_000_000), 1_000_000 * units.Kilowatt
 	powers := lease.PowerRange{Min: -power, Max: power}
 	reach := position.Reach{
-		PowerRange: powers, IsBounded: true, Physical: position.PhysicalReach{PowerRange: powers, IsBounded: true},
+		PowerRange: powers, IsBounded: true,
+		Physical: position.PhysicalReach{PowerRange: powers, IsBounded: true, MaxScheduled: power},
 	}
 	line := Line{Trade: Trade{Kind: KindSignal}}
 	for index := range fleet.UnixMilli(2 * continuationLength) {
