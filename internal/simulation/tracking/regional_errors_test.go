@@ -148,3 +148,25 @@ func TestRegionCarriesASaleFromTheReachablePartOfItsTarget(t *testing.T) {
 		assert.Equal(t, test.isViolation, len(fleet.Evaluate().Violations) > 0, "%+v", test)
 	}
 }
+
+// The fleet's order of 500 W and its signal of 1,000 W ask 2,500 W of the south, because the north charges with 1,000 W.
+func TestRegionCarriesASignalBesideAnOrderOfTheFleet(t *testing.T) {
+	for _, test := range []struct {
+		northPower, southLimit units.Watts
+		isViolation            bool
+	}{{-1000, 10_000, false}, {0, 1500, false}, {0, 2000, true}, {500, 1000, true}} {
+		claims := []Claim{
+			newClaim("", Order, 500, 1, 30), newClaim("", Signal, 1000, 1, 30), newClaim("north", Order, -1800, 1, 30),
+		}
+		powers := []units.Watts{test.northPower, 1500 - test.northPower}
+		fleet := newRegionalFleet(claims, powers[0], powers[1])
+		for index, limits := range []PowerRange{{-1000, 10_000}, {-10_000, test.southLimit}} {
+			fleet.Sites[index].GetState = func(units.Instant) SiteState {
+				return SiteState{
+					Power: powers[index], Range: limits, IsLeased: true, DeliverableWh: 1000, FreeCapacityWh: 1000,
+				}
+			}
+		}
+		assert.Equal(t, test.isViolation, len(fleet.Evaluate().Violations) > 0, "%+v", test)
+	}
+}

@@ -148,26 +148,39 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 // none of those (D4).
 func (f *Fleet) carriesOuterSale(scope *Scope, s *span, l limits) bool {
 	own, p := s.period.target.Power, f.getRequested(s.Start)
-	if p.sumByKind(scope)[Sale] != (PowerRange{}) {
+	if !p[scope.index][Sale].mayBeIdle && p[scope.index][Order].mayBeIdle {
 		return false
 	}
 	var lacking units.Watts
 	for _, outer := range scope.ancestors {
-		if claims := &p[outer.index]; claims[Order].mayBeIdle {
-			var sold units.Watts
-			for _, kind := range []ClaimKind{Sale, Signal} {
-				if !claims[kind].mayBeIdle {
-					sold += claims[kind].getHull().clamp(0)
-				}
-			}
-			lacking += units.LimitAmount(sold-f.sumUntargetedReach(outer, s.Start).clamp(sold), sold)
-		}
+		lacking += f.computeLackingOnTop(outer, s.Start)
 	}
 	best, tolerance := l.permitted.clamp(own), scope.getTolerance(own)
 	if units.LimitAmount(-lacking, own) == 0 || units.LimitAmount(own-best, own).Abs() <= tolerance {
 		return false
 	}
 	return newPoint(best).add(newPoint(lacking).include(0)).getDistance(s.power) <= scope.getTolerance(s.power)
+}
+
+// computeLackingOnTop returns the part of the sales and the signal of scope that its sites under no inner target cannot
+// deliver at t. Those sites also deliver its order, less what the inner targets can reach.
+func (f *Fleet) computeLackingOnTop(scope *Scope, t units.Instant) units.Watts {
+	claims := &f.getRequested(t)[scope.index]
+	var onTop units.Watts
+	if !claims[Signal].mayBeIdle {
+		onTop = claims[Signal].getHull().clamp(0)
+	}
+	if !claims[Sale].mayBeIdle && claims[Order].mayBeIdle {
+		onTop += claims[Sale].getHull().clamp(0)
+	}
+	due := onTop
+	if onTop != 0 && !claims[Order].mayBeIdle {
+		due += claims[Order].getHull().clamp(0)
+		for _, inner := range scope.listActiveInner(t) {
+			due -= f.computeLimits(inner, t, f.findTargetAge(inner, t, t)).permitted.clamp(inner.FindTarget(t).Power)
+		}
+	}
+	return units.LimitAmount(due-f.sumUntargetedReach(scope, t).clamp(due), onTop)
 }
 
 // sumUntargetedReach returns the reachable power at t of the sites of scope that are under no target inside it.
