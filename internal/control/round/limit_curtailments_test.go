@@ -1,0 +1,78 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func (f *testFleet) startGroupAward(up, down units.Watts) {
+	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
+	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
+		Name: testAwardName, Region: groupPathA, Duration: time.Minute,
+		Intervals: []fleet.AwardInterval{{Start: start, End: start.Add(time.Hour), Up: up, Down: down}},
+	}}, "")
+}
+
+func TestKnownIssueCurtailedOrderLeavesTheAllowanceOfAnAwardAroundAnotherTrade(t *testing.T) {
+	const held = 120 * units.Kilowatt
+	f := newLimitedGroups(t)
+	f.assertOutcome(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-0", Group: "a/inner"}}}, "")
+	f.advanceTime(10 * time.Second)
+	f.startGroupAward(held, held)
+	powers := allowance.Powers{allowance.Discharge: allowance.Unlimited, allowance.Charge: held}
+	f.assertOutcome(fleet.Change{SetLimit: &allowance.Limit{
+		Name: "inner", Scope: scopetree.Scope{Path: groupPathA}, Base: powers, Default: powers,
+	}}, "")
+	f.placeScopeOrder(groupPathA+"/inner", 0)
+	f.placeScopeOrder(groupPathA, -100*units.Kilowatt)
+	f.placeScopeOrder(groupPathB, testLimit)
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Award: testAwardName, Power: held, Timeout: 10 * time.Second,
+	}}, "")
+	f.advanceTime(3 * time.Second)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+		f.requireGroupPowers(t, 120, 380)
+	})
+}
+
+// The award holds 100 kW of the limit, and all free energy of group a.
+func TestKnownIssueOrderCurtailedForTheEnergyOfAnAwardStrandsNoAllowance(t *testing.T) {
+	for _, takesSoldEnergy := range [][2]bool{{true, false}, {false, true}} {
+		f := newLimitedGroups(t)
+		f.startGroupAward(100*units.Kilowatt, 0)
+		for index := range testGroupSize {
+			f.sites[index].freeEnergy = 340
+		}
+		for index, scope := range []string{groupPathA, groupPathB} {
+			f.advanceTime(5 * time.Second)
+			f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{
+				Region: scope, Power: 400 * units.Kilowatt, TakesSoldEnergy: takesSoldEnergy[index],
+			}}, "")
+		}
+		f.advanceTime(5 * time.Second)
+		expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+			f.requireGroupPowers(t, 0, 400)
+		})
+	}
+}
+
+// The sites of the other regions charge with all their power. Those of region-0 reach 100 kW of their order.
+func TestKnownIssueLimitedRegionCarriesWhatOtherSitesLackOfAPurchase(t *testing.T) {
+	const carried = 200 * units.Kilowatt
+	f := newLimitedGroups(t)
+	f.startScopeSale("", -(testRegionCount-1)*testRegionSize*testRatedPower-carried, time.Second)
+	f.placeScopeOrder("region-0", 900*units.Kilowatt)
+	f.setLimit(carried/2, carried/2)
+	f.advanceTime(3 * time.Second)
+	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
+		require.InDelta(t, -100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
+	})
+}
