@@ -33,6 +33,8 @@ type Site struct {
 	// MergedWidth is the summed width of the Available ranges of the sites that this element stands for, if it is the
 	// sum of several that keep their setpoints. It widens the deadband.
 	MergedWidth units.Watts
+	// MergedHeadroom is the power by which those sites could depart from their setpoints.
+	MergedHeadroom lease.PowerRange
 	// IdleHeadroom is, by Direction, the summed Sustained power of those among them that SplitPooled could add to its pool.
 	IdleHeadroom [2]units.Watts
 	// IsPreparing is set if Sustained excludes zero because the site must charge, or make room, for a later claim.
@@ -90,6 +92,8 @@ type scope struct {
 	parent *scope
 	// children lists the solved scopes that have this one as their parent, if those may deliver for it or its ancestors.
 	children []*scope
+	// hasDeferredChild is set if an inner target, at any depth, has DefersCarrying.
+	hasDeferredChild bool
 	// highest and hasFirmChild are the arguments of Target.ComputeMaxOnTop.
 	highest      units.Watts
 	hasFirmChild bool
@@ -150,8 +154,8 @@ func solveScopes(
 		s.idleHeadroom[Charge] += site.IdleHeadroom[Charge]
 		s.silentHeadroom = s.silentHeadroom.Add(site.SilentHeadroom)
 		s.width += site.Available.Max - site.Available.Min + site.MergedWidth
-		s.reach.Min += site.getPhysical().Min - site.MergedWidth
-		s.reach.Max += site.Available.Max + site.MergedWidth
+		s.reach.Min += site.getPhysical().Min + site.MergedHeadroom.Min
+		s.reach.Max += site.Available.Max + site.MergedHeadroom.Max
 		s.highest += site.Available.Max + site.MergedWidth
 	}
 	for _, s := range slices.Backward(scopes) {
@@ -275,9 +279,9 @@ func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	s.returnOnTop(selectHeadrooms)
 	s.prepareChildren(selectHeadrooms)
 	headrooms := make([]units.Watts, len(s.members))
-	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
+	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc, filter carryFilter) {
 		s.useTier(getRange, headrooms, selectHeadrooms)
-		s.useChildren(getRange, selectHeadrooms, carryAll)
+		s.useChildren(getRange, selectHeadrooms, filter)
 	}
 	ranges, hasOffers := tiers, s.canUseOffers()
 	if hasOffers {
@@ -287,10 +291,11 @@ func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 		s.overridePlans(headrooms, selectHeadrooms)
 	}
 	for _, getRange := range ranges {
-		useTier(getRange, selectHeadrooms)
+		useTier(getRange, selectHeadrooms, skipsDeferred)
 	}
+	s.useDeferredChildren(ranges, selectHeadrooms)
 	if hasOffers {
-		useTier((*Site).getPhysical, selectLargest) // As few clients as possible get a new peak.
+		useTier((*Site).getPhysical, selectLargest, 0) // As few clients as possible get a new peak.
 	}
 }
 

@@ -12,7 +12,10 @@ import (
 func TestChargeOfMergedSitesIsNoForcedRecharge(t *testing.T) {
 	newMergedSites := func(region int, power units.Watts) Site {
 		fixed := lease.PowerRange{Min: power, Max: power}
-		return Site{Region: region, Available: fixed, Sustained: fixed, Current: power, MergedWidth: 80_000}
+		return Site{
+			Region: region, Available: fixed, Sustained: fixed, Current: power, MergedWidth: 80_000,
+			MergedHeadroom: lease.PowerRange{Min: -40_000 - power, Max: 40_000 - power},
+		}
 	}
 	sites := []Site{newMergedSites(0, 25_000), newMergedSites(1, -20_000)}
 	targets := []Target{{Region: 0}, {Region: FleetRegion, Power: 5_000, OnTop: 5_000, AddsToRegions: true}}

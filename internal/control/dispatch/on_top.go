@@ -77,6 +77,7 @@ func (s *scope) addChild(child *scope) {
 	addReach(&s.fullReach, bound)
 	s.silentHeadroom = s.silentHeadroom.Add(child.silentHeadroom)
 	s.width += child.width
+	s.hasDeferredChild = s.hasDeferredChild || child.hasDeferredChild || child.target.DefersCarrying
 }
 
 // getCarriedPart returns the part of onTop that the scope delivers for its ancestors. A miss of its own target that its
@@ -204,20 +205,26 @@ func (s *scope) returnChildren(selectHeadrooms selectFunc) {
 	}
 }
 
-// carryMode selects what useChildren moves.
-type carryMode uint8
+// carryFilter is a set of flags that restrict useChildren.
+type carryFilter uint8
 
 const (
-	carryAll carryMode = iota
-	// carryUnopposed leaves out the children whose targets oppose the shortfall.
-	carryUnopposed
-	// carryWithinTier leaves the inner targets of a child the power that they carry for that child.
-	carryWithinTier
+	// skipsOpposed leaves out the children whose targets oppose the shortfall.
+	skipsOpposed carryFilter = 1 << iota
+	// skipsDeferred leaves out those with Target.DefersCarrying.
+	skipsDeferred
+	// keepsCarried leaves the inner targets of a child the power that they carry for that child.
+	keepsCarried
 )
+
+// skips reports whether child takes no part of amount.
+func (f carryFilter) skips(child *scope, amount units.Watts) bool {
+	return f&skipsOpposed != 0 && child.opposes(amount) || f&skipsDeferred != 0 && child.target.DefersCarrying
+}
 
 // useChildren moves as much of the shortfall to the children as the tier allows. They share getOnTop, and none departs
 // from its target by more than that.
-func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc, mode carryMode) {
+func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc, filter carryFilter) {
 	for _, child := range s.children {
 		onTop := s.getOnTop()
 		if units.LimitAmount(s.shortfall, onTop) == 0 {
@@ -226,16 +233,26 @@ func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadroo
 		allowed := child.limitCarried(onTop)
 		allowed -= units.LimitAmount(child.getDeparture(), allowed)
 		amount := units.LimitAmount(s.shortfall, units.LimitAmount(s.getUnusedPart(onTop), allowed))
-		if amount == 0 || mode == carryUnopposed && child.opposes(amount) {
+		if amount == 0 || filter.skips(child, amount) {
 			continue
 		}
 		s.moveShortfall(child, amount, func() {
-			if mode != carryWithinTier {
+			if filter&keepsCarried == 0 {
 				child.returnChildren(selectHeadrooms) // They may be carrying an opposite claim of child.
 			}
 			child.useTier(getRange, make([]units.Watts, len(child.members)), selectHeadrooms)
-			child.useChildren(getRange, selectHeadrooms, mode)
+			child.useChildren(getRange, selectHeadrooms, filter)
 		})
+	}
+}
+
+// useDeferredChildren follows the calls of useChildren with skipsDeferred for each of ranges.
+func (s *scope) useDeferredChildren(ranges []func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
+	if !s.hasDeferredChild {
+		return
+	}
+	for _, getRange := range ranges {
+		s.useChildren(getRange, selectHeadrooms, 0)
 	}
 }
 
@@ -262,7 +279,7 @@ func (s *scope) prepareChildren(selectHeadrooms selectFunc) {
 			limit = limits.Max
 		}
 		return lease.PowerRange{Min: limit, Max: limit}
-	}, selectHeadrooms, carryWithinTier)
+	}, selectHeadrooms, keepsCarried)
 }
 
 // opposes reports whether the scope's target has the other sign than power.
@@ -285,8 +302,8 @@ func (s *scope) overridePlans(headrooms []units.Watts, selectHeadrooms selectFun
 	if s.shortfall >= 0 || !s.hasOpposedChild(s.shortfall) {
 		return
 	}
-	s.useChildren((*Site).getSustained, selectHeadrooms, carryUnopposed)
+	s.useChildren((*Site).getSustained, selectHeadrooms, skipsOpposed|skipsDeferred)
 	s.useTier((*Site).getSustainedWithPeaks, headrooms, selectHeadrooms)
 	s.useTier((*Site).getSustainedWithoutLimit, headrooms, selectLargest)
-	s.useChildren((*Site).getSustainedWithoutLimit, selectLargest, carryUnopposed)
+	s.useChildren((*Site).getSustainedWithoutLimit, selectLargest, skipsOpposed|skipsDeferred)
 }

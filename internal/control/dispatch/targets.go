@@ -28,6 +28,9 @@ type Target struct {
 	// IsIdle is set if the sites under the target owe only the base of awards without a value or a charge to restore. The
 	// caller keeps them within their demand limits.
 	IsIdle bool
+	// DefersCarrying is set for the scope of an award if only signals come on top of it. It carries them only after the
+	// other sites have used the power that they cannot sustain, or it would offset each opposite value of the award (C1).
+	DefersCarrying bool
 	// With LimitsCarried, the scope delivers only MaxCarried of the OnTop of the targets around it. It contains zero.
 	LimitsCarried bool
 	MaxCarried    lease.PowerRange

@@ -168,6 +168,7 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 			targets = append(targets, dispatch.Target{Region: claim.Scope, AddsToRegions: true, IsIdle: true})
 		}
 		target := &targets[len(targets)-1]
+		target.DefersCarrying = target.DefersCarrying || claim.Kind == KindAward && isOnlyUnderSignals(served, claim.Scope)
 		target.IsIdle = target.IsIdle && claim.Kind == KindAward && !claim.Capacity.HasSignal &&
 			claim.Capacity.Restoration >= 0
 		addClaim(target, claim, due.Power)
@@ -201,6 +202,19 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 		}
 	}
 	return targets
+}
+
+// isOnlyUnderSignals reports whether served has a signal around scope, and no other claim that scope may carry.
+func isOnlyUnderSignals(served []dueClaim, scope int) (hasSignal bool) {
+	for _, claim := range served {
+		if claim.Scope != scope && scopetree.Contains(claim.Scope, scope) {
+			if claim.Kind < KindOrder {
+				return false
+			}
+			hasSignal = hasSignal || claim.Kind == KindSignal
+		}
+	}
+	return hasSignal
 }
 
 // getCompensation returns what b leaves to an order that adds the given power to the inner targets. b may be nil.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -58,7 +57,7 @@ func TestUnreachableTargetAbsorbsNoValueThatItsSitesMustCarry(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward(t *testing.T) {
+func TestOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(6 * units.KilowattHour)
 	const power = testAwardPower / 2
@@ -68,9 +67,7 @@ func TestKnownIssueOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward(t *testi
 	response := m.measureAwardResponse(-power, func() units.Watts {
 		return m.sumOverRegion("region-1", (*modelSite).getPower)
 	})
-	expectedfailure.Run(t, "response", func(t require.TestingT) {
-		require.InEpsilon(t, -power.KW(), response.KW(), 0.02, "response")
-	})
+	require.InEpsilon(t, -power.KW(), response.KW(), 0.02, "response")
 }
 
 func TestOuterAwardLeavesThePowerOfAnInnerAward(t *testing.T) {

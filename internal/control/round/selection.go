@@ -141,6 +141,7 @@ func (s *dispatchState) appendOtherSites(at time.Duration) {
 	for _, zone := range s.zones {
 		s.sites = append(s.sites, dispatch.Site{
 			Current: zone.timetable.getPower(at), MergedWidth: zone.width, SilentHeadroom: zone.silentHeadroom,
+			Available: zone.reach,
 		})
 	}
 	others := s.sites[len(s.members):]
@@ -150,10 +151,17 @@ func (s *dispatchState) appendOtherSites(at time.Duration) {
 		others[input.zone.index].SilentHeadroom.Min -= input.SilentHeadroom.Min
 		others[input.zone.index].SilentHeadroom.Max -= input.SilentHeadroom.Max
 		others[input.zone.index].MergedWidth -= site.Available.Max - site.Available.Min
+		others[input.zone.index].Available.Min -= input.reach.Min
+		others[input.zone.index].Available.Max -= input.reach.Max
 	}
 	for index, other := range others {
 		others[index] = newFixedSite(s.zones[index].scope, other.Current)
 		others[index].MergedWidth, others[index].SilentHeadroom = other.MergedWidth, other.SilentHeadroom
+		if other.MergedWidth > 0 { // The range of a silent site is its present power, and not that at the offset at.
+			others[index].MergedHeadroom = lease.PowerRange{
+				Min: min(other.Available.Min-other.Current, 0), Max: max(other.Available.Max-other.Current, 0),
+			}
+		}
 	}
 }
 
