@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
@@ -29,8 +28,7 @@ type heldReach struct {
 // claimFilter removes from the claims of one time what the energy plan withholds, and what the awards need (C1).
 type claimFilter struct {
 	*leader
-	withheld     position.Withholdings
-	curtailments []capability.Curtailment
+	planFilter
 	// saved and served are the claims of the first time, before and after the filter.
 	saved, served []position.Claim
 	// outerCurtailed holds, by the scope of an award, the power that the trades outside it lose at the first time.
@@ -39,7 +37,7 @@ type claimFilter struct {
 
 // newClaimFilter returns nil if dispatch serves every claim.
 func (l *leader) newClaimFilter() *claimFilter {
-	filter := &claimFilter{leader: l, withheld: l.getWithholdings()}
+	filter := &claimFilter{leader: l, planFilter: l.newPlanFilter()}
 	clear(l.awards.takingTargets)
 	hasNewAward := slices.ContainsFunc(
 		l.orders,
@@ -47,10 +45,6 @@ func (l *leader) newClaimFilter() *claimFilter {
 	)
 	if len(filter.withheld)+len(l.State.Awards.Open) == 0 && !hasNewAward {
 		return nil
-	}
-	// Those of an outdated reservation last until the next one, or the trades would take the awards' energy meanwhile.
-	if reservation := l.sales.reservation; reservation != nil && len(l.State.Awards.Open) > 0 {
-		filter.curtailments = reservation.Curtailments
 	}
 	return filter
 }
@@ -66,17 +60,7 @@ func (f *claimFilter) projectRequests(state *fleet.State, command *fleet.Command
 // Apply implements fleet.ClaimFilter.
 func (f *claimFilter) Apply(active []position.Claim, at fleet.UnixMilli) []position.Claim {
 	saved := slices.Clone(active)
-	active = f.withheld.RemoveFrom(active, at)
-	for _, curtailment := range f.curtailments {
-		switch {
-		case at < curtailment.Start || at >= curtailment.End:
-		case curtailment.AwaitsBands && !slices.Contains(f.awards.bandedScopes, curtailment.Scope):
-		case curtailment.IncludesSales:
-			position.CurtailFirm(active, curtailment.Scope, curtailment.Power)
-		default:
-			position.Curtail(active, curtailment.Scope, curtailment.Power, false)
-		}
-	}
+	active = f.reduceClaims(active, at)
 	markCurtailedOrders(saved, active)
 	outerCurtailed := f.curtailForPower(saved, active, at)
 	f.markExhaustedAwards(active)
@@ -99,14 +83,6 @@ func markCurtailedOrders(saved, active []position.Claim) {
 			claim.TakesSoldEnergy = claim.TakesSoldEnergy || claim.Power != 0 && claim.Power != saved[next].Power
 		}
 	}
-}
-
-// MergeNextChange implements fleet.ClaimFilter.
-func (f *claimFilter) MergeNextChange(next, after fleet.UnixMilli) fleet.UnixMilli {
-	for _, curtailment := range f.curtailments {
-		next = position.Withholdings{{Start: curtailment.Start, End: curtailment.End}}.MergeNextChange(next, after)
-	}
-	return f.withheld.MergeNextChange(next, after)
 }
 
 // listAwardScopes returns the scopes of the awards among active. An inner scope precedes those around it.

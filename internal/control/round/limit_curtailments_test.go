@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -21,7 +21,7 @@ func (f *testFleet) startGroupAward(up, down units.Watts) {
 	}}, "")
 }
 
-func TestKnownIssueCurtailedOrderLeavesTheAllowanceOfAnAwardAroundAnotherTrade(t *testing.T) {
+func TestCurtailedOrderLeavesTheAllowanceOfAnAwardAroundAnotherTrade(t *testing.T) {
 	const held = 120 * units.Kilowatt
 	f := newLimitedGroups(t)
 	f.assertOutcome(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-0", Group: "a/inner"}}}, "")
@@ -38,13 +38,11 @@ func TestKnownIssueCurtailedOrderLeavesTheAllowanceOfAnAwardAroundAnotherTrade(t
 		Award: testAwardName, Power: held, Timeout: 10 * time.Second,
 	}}, "")
 	f.advanceTime(3 * time.Second)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-		f.requireGroupPowers(t, 120, 380)
-	})
+	f.requireGroupPowers(t, 120, 380)
 }
 
 // The award holds 100 kW of the limit, and all free energy of group a.
-func TestKnownIssueOrderCurtailedForTheEnergyOfAnAwardStrandsNoAllowance(t *testing.T) {
+func TestOrderCurtailedForTheEnergyOfAnAwardStrandsNoAllowance(t *testing.T) {
 	for _, takesSoldEnergy := range [][2]bool{{true, false}, {false, true}} {
 		f := newLimitedGroups(t)
 		f.startGroupAward(100*units.Kilowatt, 0)
@@ -58,21 +56,37 @@ func TestKnownIssueOrderCurtailedForTheEnergyOfAnAwardStrandsNoAllowance(t *test
 			}}, "")
 		}
 		f.advanceTime(5 * time.Second)
-		expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-			f.requireGroupPowers(t, 0, 400)
-		})
+		f.requireGroupPowers(t, 0, 400)
 	}
 }
 
 // The sites of the other regions charge with all their power. Those of region-0 reach 100 kW of their order.
-func TestKnownIssueLimitedRegionCarriesWhatOtherSitesLackOfAPurchase(t *testing.T) {
+func TestLimitedRegionCarriesWhatOtherSitesLackOfAPurchase(t *testing.T) {
 	const carried = 200 * units.Kilowatt
 	f := newLimitedGroups(t)
 	f.startScopeSale("", -(testRegionCount-1)*testRegionSize*testRatedPower-carried, time.Second)
 	f.placeScopeOrder("region-0", 900*units.Kilowatt)
 	f.setLimit(carried/2, carried/2)
 	f.advanceTime(3 * time.Second)
-	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
-		require.InDelta(t, -100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
-	})
+	require.InDelta(t, -100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
+}
+
+// Group a delivers none of its order, so that offsets no part of the purchase around it.
+func TestUnreachableOrderCancelsNoAllowanceOfAnOuterPurchase(t *testing.T) {
+	f := newLimitedGroups(t)
+	for path, powers := range map[string]allowance.Powers{
+		groupPathA: {allowance.Discharge: 0, allowance.Charge: allowance.Unlimited},
+		"":         {allowance.Discharge: allowance.Unlimited, allowance.Charge: testLimit},
+	} {
+		scope := scopetree.Scope{Path: path}
+		f.assertOutcome(fleet.Change{SetLimit: &allowance.Limit{
+			Name: fmt.Sprint("limit-", len(path)), Scope: scope, Base: powers, Default: powers,
+		}}, "")
+	}
+	f.startScopeSale("region-0", -100*units.Kilowatt, time.Second)
+	f.placeScopeOrder(groupPathA, 900*units.Kilowatt)
+	f.placeScopeOrder(groupPathB, 0)
+	f.placeScopeOrder("region-1", -2*testLimit)
+	f.advanceTime(3 * time.Second)
+	require.InDelta(t, -100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
 }

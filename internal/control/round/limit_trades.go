@@ -28,7 +28,7 @@ type limitedTrades struct {
 	intervals    []claimInterval
 	refreshAt    fleet.UnixMilli
 	requestCount uint64
-	withheld     position.Withholdings
+	plan         planFilter
 	// hasSupplies is set once this round has summed the supplies of the intervals' scopes.
 	hasSupplies bool
 }
@@ -58,7 +58,7 @@ type claimedScope struct {
 	// innerPower holds, by rank, what the inner targets can deliver of their power. innerShortfall is the rest at present.
 	innerPower     [allowance.RankCount]allowance.Powers
 	innerShortfall units.Watts
-	// curtailment is the served power minus the saved one. It is set only beside an award, and without inner targets.
+	// curtailment is what dispatch serves of the scope's own claims, minus added. It is set only beside an award.
 	curtailment units.Watts
 }
 
@@ -67,13 +67,13 @@ func splitDirections(power units.Watts) allowance.Powers { return allowance.Powe
 
 // Apply implements fleet.ClaimFilter. It records the claims of each time.
 func (t *limitedTrades) Apply(active []position.Claim, at fleet.UnixMilli) []position.Claim {
-	t.intervals = append(t.intervals, newClaimInterval(t.withheld.RemoveFrom(active, at), at))
+	t.intervals = append(t.intervals, newClaimInterval(t.plan.reduceClaims(active, at), at))
 	return nil
 }
 
 // MergeNextChange implements fleet.ClaimFilter.
 func (t *limitedTrades) MergeNextChange(next, after fleet.UnixMilli) fleet.UnixMilli {
-	next = t.withheld.MergeNextChange(next, after)
+	next = t.plan.MergeNextChange(next, after)
 	if len(t.intervals) == maxLimitedIntervalCount || next > t.intervals[0].start.Add(fleet.TargetHorizon) {
 		return 0
 	}
@@ -171,7 +171,7 @@ func (l *leader) updateLimitedTrades(now fleet.UnixMilli) {
 		return
 	}
 	*trades = limitedTrades{
-		refreshAt: now.Add(limitDivisionInterval), requestCount: l.requestCount, withheld: l.getWithholdings(),
+		refreshAt: now.Add(limitDivisionInterval), requestCount: l.requestCount, plan: l.newPlanFilter(),
 	}
 	l.State.ProjectRequests(&fleet.Command{Time: now}, trades)
 	if len(trades.intervals) > 1 {
@@ -215,24 +215,41 @@ func (c *claimInterval) sumSupplies(zones []*zoneState) {
 		if scope.supply.add(&scope.ownSupply); scope.parent == nil {
 			continue
 		}
-		const highestTier = len(allowance.Supply{}) - 1
-		reach := scope.supply.fixed[highestTier].Add(scope.supply.limited[highestTier])
+		reach := scope.supply.getReach()
 		scope.parent.supply.add(&scope.supply)
 		scope.parent.innerShortfall += scope.target.Power - reach.GetRange().Clamp(scope.target.Power)
-		for rank, power := range scope.getWholePower() {
-			scope.parent.innerPower[rank] = scope.parent.innerPower[rank].Add(power.Min(reach))
+		for rank, power := range scope.getOwnPower() {
+			if scope.hasOrder && scope.target.OnTop == 0 { // No inner target carries an order.
+				power = limitToReach(power, scope.ownSupply.getReach())
+			}
+			power = limitToReach(power.Add(scope.innerPower[rank]), reach)
+			scope.parent.innerPower[rank] = scope.parent.innerPower[rank].Add(power)
 		}
 	}
+}
+
+// limitToReach returns the part of power that sites with the given reach deliver. An element of power is negative for the
+// opposite direction, and then cancels no more than they can run in that one.
+func limitToReach(power, reach allowance.Powers) allowance.Powers {
+	opposite := allowance.Powers{-max(reach[1], 0), -max(reach[0], 0)}
+	return power.Max(opposite).Min(reach)
 }
 
 // setCurtailments compares the targets of c with served, which are those of dispatch for the same time.
 func (c *claimInterval) setCurtailments(served []dispatch.Target) {
 	for _, scope := range c.scopes {
-		if scope.curtailment = 0; scope.height > 0 || scope.added[allowance.RankAward] == (allowance.Powers{}) {
-			continue
+		scope.curtailment = 0
+	}
+	addCurtailment := func(scope *claimedScope, power units.Watts) {
+		if scope != nil && scope.added[allowance.RankAward] != (allowance.Powers{}) {
+			scope.curtailment += power
 		}
-		if target := dispatch.FindTarget(served, scope.target.Region); target != nil {
-			scope.curtailment = target.Power - scope.target.Power
+	}
+	for index := range served {
+		if scope := c.byScope[served[index].Region]; scope != nil {
+			difference := served[index].Power - scope.target.Power
+			addCurtailment(scope, difference)
+			addCurtailment(scope.parent, -difference)
 		}
 	}
 }

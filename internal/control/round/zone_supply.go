@@ -21,6 +21,12 @@ func (s *zoneSupply) add(other *zoneSupply) {
 	addSupply(&s.limited, other.limited, 1)
 }
 
+// getReach returns the supply of the highest tier.
+func (s *zoneSupply) getReach() allowance.Powers {
+	const highestTier = len(allowance.Supply{}) - 1
+	return s.fixed[highestTier].Add(s.limited[highestTier])
+}
+
 // addInput adds input if sign is 1, and removes it if sign is -1.
 func (s *zoneSupply) addInput(input *siteInput, sign units.Watts) {
 	if input.isResponsive && !input.hasSupply { // A fleet without limits needs no sums.
