@@ -196,6 +196,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 
 ## Operators and access
 
+- [nested-trades](nested-trades.md): One base power for dispatch, settlement and limits, checked against a reference model.
 - [operator-stop](operator-stop.md): Stopping a scope without lowering a reserve.
 - [power-limits](power-limits.md): Dividing a limit into allowances that hold without contact.
 - [allowance-ranks](allowance-ranks.md): Giving allowances in the order of the claims, and the reserve that can pass a limit.

@@ -51,6 +51,3 @@ to find causes, so neither measures the final code without bias. These causes re
 | 8097 | The reported precision is 0.06, and the check's 0.29. | A recharge puts the fleet 3.4 MW under its base for 21 s, which agrees with the report. The check probably excuses a curtailed regional sale twice. |
 
 The seeds 4062, 7008 and 8117 had one cause, an [award that was accepted during a forced recharge](bugs/awards/award-accepted-during-forced-recharge.md).
-
-Dispatch also moves an outer signal to an award's sites once the others cannot sustain it for a minute, and that step can absorb a value.
-`TestKnownIssueOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward` shows it.

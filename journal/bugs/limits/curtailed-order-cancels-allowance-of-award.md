@@ -5,7 +5,7 @@
   another group's order got 380 kW. The same follows if the batteries are full, or if a limit blocks a purchase. aedc7887 has it too.
 - **Cause:** `claimedScope.getOwnPower` nets the saved power of an opposite lower claim against the held power, but dispatch serves
   that claim curtailed.
-- **Fix:** Beside an award, an opposite claim counts only as far as dispatch serves it. That covers the present interval of a scope without inner targets.
-  A scope with inner targets still nets the saved power.
+- **Fix:** Beside an award, an opposite claim counts only as far as dispatch serves it. That covers the present interval. A scope with inner targets at first still netted
+  the saved power. It now subtracts their curtailments (`TestCurtailedOrderLeavesTheAllowanceOfAnAwardAroundAnotherTrade`).
 - **Test:** `TestCurtailedOrderLeavesTheAllowanceOfAnAward` and `tests/cases/curtailed-order-cancels-allowance-of-award`.
 - **Cost:** An award that starts beside such an order gets this allowance after its start, and not ahead of it.

@@ -10,7 +10,6 @@
   because amendments can raise both beyond the reach.
 - **Test:** `TestOppositeSchedulesAcceptedUnderALimitHaveNoReachBound`, `TestOppositeSchedulesHaveAReachBoundOnlyWhileTheirScopeIsStopped` and
   `tests/cases/bought-back-sale-under-limit-is-short`.
-- **Open:** After a later limit or stop that leaves some power, opposite schedules are credited in full, as in aedc7887. A bound there needs the reach at their admission,
-  which is not saved. `TestKnownIssueOppositeSchedulesCancelOnlyWhatALaterLimitLeaves` is expected to fail.
+- **Left:** A later limit or stop that leaves some power has [its own fix](later-limit-pays-opposite-schedules.md).
 - **The check** had copied the product's rule, and so passed this. A second reader (a model) saw that. It now expects the whole energy under a limit
   (`TestOppositeSchedulesUnderALimitAreDueInFull`).

@@ -6,7 +6,7 @@
 - **Cause:** Dispatch measured what an inner scope carries from its target, so the unreachable part of that target counted as carried power.
 - **Fix:** Against a sale or a call, it is measured from the reachable part (`getDeparture`). Sold power that silent sites lack only because they carry stays carried power.
 - **Tried:** The same for signals. A scope with a discharge order far beyond its reach then charged for a signal of equal rank, which failed
-  `limits` 20046, 20105 and 20138. So such an order still absorbs a signal.
+  `limits` 20046, 20105 and 20138. That was an error of the check, and [signals were added later](../trading/unreachable-order-absorbs-signal.md).
 - **Test:** `TestInnerOrdersBeyondTheirReachAbsorbNoOuterSale`, `TestInnerTargetsBeyondTheirReachCarryAnOppositeSale`, and `tests/cases/unreachable-inner-orders-absorb-sale`.
 - **The check had the same mistake.** In `limits` 20010 and 20077, a scope could deliver none of its discharge order, and now charges for a fleet purchase that it used to absorb.
   The check called that an import against the order. It now accepts the reachable power plus the sale, and no more (`TestRegionCarriesASaleFromTheReachablePartOfItsTarget`).

@@ -1,0 +1,48 @@
+# One base power for nested trades
+
+## The problem
+
+Five fixes in a row had each added a case to "what does an inner scope carry for the claims around it", and two more bugs were open.
+Dispatch measured that power from three different origins, and settlement from a fourth.
+
+A reference model of 20 lines states the rules of [groups](../docs/groups.md#trades): only the sites under no inner trade deliver an order, and all sites
+deliver a schedule or a signal on top of the inner trades. `position/nested_trades_test.go` draws 20,000 trees of six scopes without faults, with powers that
+often exceed the sites' reach. At 8c6a65f9 the fleet's power differed from the model in 2,784 of them.
+
+## The rule
+
+Each scope has a **base**, which is what its own trades and those inside it can reach. What a target asks beyond its base does not exist for the scopes around it.
+
+- Dispatch measures carried power from the base, for signals as for sales. An order that inner targets cover is reduced to the base first.
+- The leader saves the reach that gives that base, now also for a nested scope that lacks power in the direction of the outer claim.
+- Settlement replaces each due power by its base, and then divides as before. A sale keeps its own amount, because it outranks the orders inside its scope.
+- The division of a limit counts an inner trade at its base in both directions.
+
+## What was tried
+
+| Version | Trees with a wrong credit, of 20,000 |
+| --- | ---: |
+| Dispatch by the rule, and settlement unchanged | 1,841 |
+| A base that settlement infers from the meters, with no further saved state | Not counted. At least 21 small trees stayed wrong, because the meters do not show a base while a scope carries in the other direction. |
+| **Dues replaced by the saved reach** | 5 |
+| The same, and no early return of the power that a grandchild carries | 0 |
+
+The last five were a further bug of dispatch. The step that prepares a scope for a later claim also took back the power that its inner targets carried for its own sale,
+before the other sites had been used.
+
+A correction that visits few sites took their summed width for their reach. An unreachable part of an order then looked like carried power, and that state was stable.
+The element for the other sites now has their true reach, which adds 16 bytes to each `dispatch.Site`.
+
+## Checks
+
+`carriesOuterSale` had rejected a scope that carries a signal from its base. That had stopped the [first attempt](bugs/settlement/unreachable-inner-orders-absorb-sale.md).
+It now accepts a signal as it does a sale, up to what the other sites lack, and `limits` 20046 and 20138 pass.
+
+`limits` 20105 newly fails. A region whose order exceeds its reach 16-fold charges with 1 MW for a fleet signal, although the other sites could take that. It rests before that,
+and then moves in slices, so the plan is probably preparing one of its sites for a later order. The check accepts any carried power from a reachable target, but only
+necessary power from an unreachable one. It was left that strict.
+
+## Costs
+
+A nested scope beyond its reach saves a bound beside any outer signal, sale or call, at most twice a second, and each bound divides the spans of its settlement.
+A scope directly under the outermost target, without inner ones, still does so only beside an opposite claim.
