@@ -130,7 +130,8 @@ func TestNestedTradesAreCreditedWithWhatTheyCanReach(t *testing.T) {
 		}
 		own := ComputeSettledPowers(n.claims, n.sumPowers(n.listDivisions(seed)[0]))
 		for _, claim := range n.claims[:len(n.claims)-1] {
-			require.Equal(t, n.ownPowers[claim.Scope], own.ByZone[own.FindZone(claim.Scope)], "%d in\n%v", claim.Scope, n)
+			actual := own.ByZone[own.FindZone(claim.Scope)]
+			require.Equal(t, n.ownPowers[claim.Scope], actual, "%d in\n%v", claim.Scope, n)
 		}
 	}
 }
@@ -149,11 +150,17 @@ func TestInnerScopesCarryNothingThatOtherSitesCanDeliver(t *testing.T) {
 	}
 }
 
-// The node's batteries deliver 250 at most. The powers are those of the rest of the region, the rest of the node, and the feeder.
+// The node's batteries deliver 250 at most. The powers are those of the rest of the region, the rest of the node, and
+// the feeder.
 func TestSaleBeyondItsReachGetsThePowerOfAnInnerOrder(t *testing.T) {
 	claims := []Claim{
 		{Kind: KindOrder, Scope: feeder, Power: 200},
-		{Kind: KindSchedule, Scope: node, Power: 200, Reach: Reach{PowerRange: lease.PowerRange{Max: 250}, IsBounded: true}},
+		{
+			Kind:  KindSchedule,
+			Scope: node,
+			Power: 200,
+			Reach: Reach{PowerRange: lease.PowerRange{Max: 250}, IsBounded: true},
+		},
 		{Kind: KindSignal, Scope: scopetree.Fleet, Power: -100},
 	}
 	partition := scopetree.Partition{RegionCount: 1}.Add(node, feeder)

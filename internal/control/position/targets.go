@@ -168,7 +168,8 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 			targets = append(targets, dispatch.Target{Region: claim.Scope, AddsToRegions: true, IsIdle: true})
 		}
 		target := &targets[len(targets)-1]
-		target.DefersCarrying = target.DefersCarrying || claim.Kind == KindAward && isOnlyUnderSignals(served, claim.Scope)
+		target.DefersCarrying = target.DefersCarrying ||
+			claim.Kind == KindAward && isOnlyUnderSignals(served, claim.Scope)
 		target.IsIdle = target.IsIdle && claim.Kind == KindAward && !claim.Capacity.HasSignal &&
 			claim.Capacity.Restoration >= 0
 		addClaim(target, claim, due.Power)

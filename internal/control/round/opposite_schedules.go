@@ -17,7 +17,7 @@ func getMaxMagnitude(powers lease.PowerRange) units.Watts { return max(powers.Ma
 // scheduled and exceed reach. Admission has accepted them by their sum, so they lose only what the limits and the stops
 // have taken since the newest of them was saved.
 func (l *leader) computeMaxScheduled(
-	scope int, scheduled, reach lease.PowerRange, claims []position.Claim, command *fleet.Command,
+	scope int, scheduled lease.PowerRange, reach units.Watts, claims []position.Claim, command *fleet.Command,
 ) units.Watts {
 	var admittedAt fleet.UnixMilli
 	for index := range claims {
@@ -43,14 +43,15 @@ func (l *leader) computeMaxScheduled(
 		}
 	}
 	isLaterLimit := func(limit blockingLimit) bool {
-		return limit.savedAt > admittedAt && !limit.scope.ContainsPath(path) && scopetree.Contains(scope, limit.siteScope)
+		return limit.savedAt > admittedAt && !limit.scope.ContainsPath(path) &&
+			scopetree.Contains(scope, limit.siteScope)
 	}
 	isLaterStop := func(stop fleet.Stop) bool { return stop.SavedAt > admittedAt && l.State.Overlaps(stop.Scope, path) }
 	if present.Min(admitted) == admitted && !slices.ContainsFunc(l.State.Stops.Open, isLaterStop) &&
 		(!hasInnerLimit || !slices.ContainsFunc(l.listBlockingLimits(command), isLaterLimit)) {
 		return 0
 	}
-	return getMaxMagnitude(reach) + max(getMaxMagnitude(scheduled)-getMaxMagnitude(admitted.GetRange()), 0)
+	return reach + max(getMaxMagnitude(scheduled)-getMaxMagnitude(admitted.GetRange()), 0)
 }
 
 // computeUncreditedPower returns the magnitude of claim, if it is a served schedule, that settlement does not credit even

@@ -54,14 +54,15 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 		if len(lowerPowers) > 0 || canceled > 0 {
 			physical.PowerRange = l.computePhysicalReach(target.Region, command)
 		}
-		if canceled > 0 && getMaxMagnitude(physical.PowerRange) <= tolerance {
+		if maxPower := getMaxMagnitude(physical.PowerRange); canceled > 0 && maxPower <= tolerance {
 			physical.PowerRange, lowerPowers = lease.PowerRange{}, append(lowerPowers, canceled, -canceled)
-		} else if canceled > 0 && getMaxMagnitude(scheduled) > getMaxMagnitude(physical.PowerRange)+tolerance {
-			physical.MaxScheduled = l.computeMaxScheduled(target.Region, scheduled, physical.PowerRange, claims, command)
+		} else if canceled > 0 && getMaxMagnitude(scheduled) > maxPower+tolerance {
+			physical.MaxScheduled = l.computeMaxScheduled(target.Region, scheduled, maxPower, claims, command)
 		}
-		physical.IsBounded = physical.MaxScheduled != 0 || slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
-			return (power - physical.Clamp(power)).Abs() > tolerance
-		})
+		physical.IsBounded = physical.MaxScheduled != 0 ||
+			slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
+				return (power - physical.Clamp(power)).Abs() > tolerance
+			})
 		if !physical.IsBounded {
 			physical = position.PhysicalReach{}
 		}

@@ -130,7 +130,8 @@ func TestOppositeSchedulesLoseOnlyWhatALaterChangeTakes(t *testing.T) {
 	var siteStops, siteLimits []fleet.Change
 	for index := range testGroupSize - 1 {
 		site := scopetree.Scope{SiteID: fmt.Sprint("site-", index)}
-		siteStops, siteLimits = append(siteStops, newStop(site, "maintenance")), append(siteLimits, newScopeLimit(site, 0))
+		siteStops = append(siteStops, newStop(site, "maintenance"))
+		siteLimits = append(siteLimits, newScopeLimit(site, 0))
 	}
 	for name, test := range map[string]struct {
 		changes  []fleet.Change
@@ -150,7 +151,12 @@ func TestOppositeSchedulesLoseOnlyWhatALaterChangeTakes(t *testing.T) {
 		}
 		f.advanceTime(5 * time.Second)
 		physical := f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).Physical
-		require.Equal(t, test.expected, physical.ComputeUncanceled(lease.PowerRange{Min: -2 * power, Max: 2 * power}), name)
+		require.Equal(
+			t,
+			test.expected,
+			physical.ComputeUncanceled(lease.PowerRange{Min: -2 * power, Max: 2 * power}),
+			name,
+		)
 		require.Equal(t, test.expected != 0, len(f.State.Schedules.Risks) == 8, "risks after %s", name)
 	}
 }

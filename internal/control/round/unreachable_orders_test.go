@@ -41,6 +41,7 @@ func TestCoveredOrderCarriesOnlyWhatOtherSitesLackOfAPurchase(t *testing.T) {
 	f.placeScopeOrder(groupPathB, 200*units.Kilowatt)
 	f.placeScopeOrder("region-0", -900*units.Kilowatt)
 	require.InDelta(t, 100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
-	own := position.ComputeSettledPowers(f.State.ListActiveClaims(f.leader.dispatch.intervals[0].Start), f.leader.dispatch.getPowers())
+	claims := f.State.ListActiveClaims(f.leader.dispatch.intervals[0].Start)
+	own := position.ComputeSettledPowers(claims, f.leader.dispatch.getPowers())
 	require.InDelta(t, 300, own.Sum(0).KW(), 2, "power credited to the orders")
 }
