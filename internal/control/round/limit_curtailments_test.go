@@ -90,3 +90,22 @@ func TestUnreachableOrderCancelsNoAllowanceOfAnOuterPurchase(t *testing.T) {
 	f.advanceTime(3 * time.Second)
 	require.InDelta(t, -100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
 }
+
+// Group b reaches none of its order, and its region's sale replaces nothing. So the other regions must offset that sale.
+func TestFleetOrderGetsTheAllowanceForWhatANestedOrderLacks(t *testing.T) {
+	const power = 100 * units.Kilowatt
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-0", Group: "b"}}}, "")
+	f.advanceTime(10 * time.Second)
+	for path, charge := range map[string]units.Watts{groupPathB: 0, "": testLimit} {
+		powers := allowance.Powers{allowance.Discharge: allowance.Unlimited, allowance.Charge: charge}
+		f.assertOutcome(fleet.Change{SetLimit: &allowance.Limit{
+			Name: fmt.Sprint("limit-", len(path)), Scope: scopetree.Scope{Path: path}, Base: powers, Default: powers,
+		}}, "")
+	}
+	f.startScopeSale("region-0", 4*power, time.Second)
+	f.placeScopeOrder(groupPathB, -5*power)
+	f.placeScopeOrder("", -power)
+	f.advanceTime(3 * time.Second)
+	require.InDelta(t, -power.KW(), f.leader.dispatch.sumPower(scopetree.Fleet).KW(), 2, "power of the fleet")
+}

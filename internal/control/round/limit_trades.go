@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -55,9 +56,10 @@ type claimedScope struct {
 	takesSoldEnergy bool
 	// ownSupply is that of the own sites, and supply that of all sites in the scope.
 	ownSupply, supply zoneSupply
-	// innerPower holds, by rank, what the inner targets can deliver of their power. innerShortfall is the rest at present.
-	innerPower     [allowance.RankCount]allowance.Powers
-	innerShortfall units.Watts
+	// innerPower holds, by rank, what the inner targets can deliver of their power. innerTarget is the sum of those targets,
+	// and innerShortfall what they lack of it at present.
+	innerPower                  [allowance.RankCount]allowance.Powers
+	innerTarget, innerShortfall units.Watts
 	// curtailment is what dispatch serves of the scope's own claims, minus added. It is set only beside an award.
 	curtailment units.Watts
 }
@@ -93,6 +95,7 @@ func newClaimInterval(active []position.Claim, start fleet.UnixMilli) claimInter
 			scope.parent = interval.scopes[parentIndex]
 			scope.parent.height = max(scope.parent.height, scope.height+1)
 			scope.parent.addPower(allowance.RankOrder, -scope.target.Power)
+			scope.parent.innerTarget += scope.target.Power
 		}
 	}
 	ranks := map[position.Kind]allowance.Rank{
@@ -217,7 +220,7 @@ func (c *claimInterval) sumSupplies(zones []*zoneState) {
 		}
 		reach := scope.supply.getReach()
 		scope.parent.supply.add(&scope.supply)
-		scope.parent.innerShortfall += scope.target.Power - reach.GetRange().Clamp(scope.target.Power)
+		scope.parent.innerShortfall += scope.target.Power - scope.computeBase()
 		for rank, power := range scope.getOwnPower() {
 			if scope.hasOrder && scope.target.OnTop == 0 { // No inner target carries an order.
 				power = limitToReach(power, scope.ownSupply.getReach())
@@ -226,6 +229,15 @@ func (c *claimInterval) sumSupplies(zones []*zoneState) {
 			scope.parent.innerPower[rank] = scope.parent.innerPower[rank].Add(power)
 		}
 	}
+}
+
+// computeBase returns the part of the target that the present supplies deliver if the scope carries nothing.
+func (s *claimedScope) computeBase() units.Watts {
+	inner, own := s.innerTarget-s.innerShortfall, s.target.Power-s.innerTarget
+	if s.hasOrder {
+		own = s.ownSupply.getReach().GetRange().Add(lease.PowerRange{}.Extend(s.target.OnTop)).Clamp(own + s.innerShortfall)
+	}
+	return s.supply.getReach().GetRange().Clamp(inner + own)
 }
 
 // limitToReach returns the part of power that sites with the given reach deliver. An element of power is negative for the
