@@ -98,12 +98,14 @@ type scope struct {
 	highest      units.Watts
 	hasFirmChild bool
 	// inherited is the most that the scope may deliver for the OnTop of its ancestors, and carried what it is delivering
-	// for them while its parent moves power into it.
+	// for them while its parent moves power into it. For the fleet, they are the offset of recharges during a call.
 	inherited lease.PowerRange
 	carried   units.Watts
 	// memberReach is the part of reach of the members, and innerPower what the children deliver if they carry nothing.
 	memberReach lease.PowerRange
 	innerPower  units.Watts
+	// reachedInnerPower is innerPower with their forced recharges, and with what their silent sites carry.
+	reachedInnerPower units.Watts
 	// missing is the part of target.Power that the sites cannot deliver even if they carry nothing.
 	missing units.Watts
 	// fullReach is reach with what the children may carry for the ancestors.
@@ -162,11 +164,14 @@ func solveScopes(
 		s.fullReach, s.memberReach = s.reach, s.reach
 		if s.target.OnTop = s.target.ComputeMaxOnTop(s.highest, s.hasFirmChild); s.parent != nil {
 			s.inherited = s.parent.boundOnTop()
+		} else if s.target.CallPower > 0 {
+			s.inherited.Max = sumRecharges(scopes)
 		}
 	}
 	for _, s := range scopes {
 		s.limitCompensation()
 		if s.parent == nil {
+			s.carryRechargeForCall()
 			solve(s)
 			continue
 		}

@@ -23,6 +23,22 @@ func (t *Target) CarriesRecharge(hasFirmChild bool) bool {
 	return t.AddsToRegions && t.OnTop > 0 && t.Power > t.Optional && !t.LacksPromise && !hasFirmChild
 }
 
+// sumRecharges returns the magnitude of the net recharges that floors force on the members of each of scopes. It precedes
+// every addChild.
+func sumRecharges(scopes []*scope) (sum units.Watts) {
+	for _, s := range scopes {
+		sum += max(-s.reach.Max, 0)
+	}
+	return sum
+}
+
+// carryRechargeForCall lets the children of the fleet offset the recharges of any scope, as far as its calls would
+// otherwise lack their power at the grid (D1). It follows every addChild.
+func (s *scope) carryRechargeForCall() {
+	lacking := s.target.CallPower - s.memberReach.Max - s.reachedInnerPower - s.target.OnTop
+	s.carried = s.inherited.Clamp(lacking)
+}
+
 // IsFirm reports whether a part of the power may spend sold energy.
 func (t *Target) IsFirm() bool { return t.Power != t.Optional }
 
@@ -61,9 +77,9 @@ func (s *scope) addChild(child *scope) {
 		s.innerShortfall += s.getInnerShortfall(child)
 	}
 	power := child.target.Power - child.missing
-	s.innerPower += power
+	own := child.reach.Clamp(power) // Its inner targets carry only an OnTop, and nothing toward its own target.
+	s.innerPower, s.reachedInnerPower = s.innerPower+power, s.reachedInnerPower+own
 	addReach := func(sum *lease.PowerRange, onTop lease.PowerRange) {
-		own := child.reach.Clamp(power) // Its inner targets carry only an OnTop, and nothing toward its own target.
 		reach := lease.PowerRange{Min: own, Max: own}
 		if onTop.Min < 0 {
 			reach.Min = min(own, child.fullReach.Clamp(power+onTop.Min))

@@ -133,3 +133,28 @@ func TestRegionKeepsItsSaleWhileOtherSitesCanExceedTheirDemandLimits(t *testing.
 		require.Equal(t, expected, setpoints, "OnTop %d", onTop)
 	}
 }
+
+// Region 0 must recharge with 340, and region 2 has no target. The call has 150, and the fleet's order 200.
+func TestInnerTargetsOffsetARechargeOnlyAsFarAsACallNeeds(t *testing.T) {
+	newSite := func(region int, minPower, maxPower units.Watts) Site {
+		limits := lease.PowerRange{Min: minPower, Max: maxPower}
+		return Site{Region: region, Available: limits, Sustained: limits}
+	}
+	for _, c := range []struct{ callPower, otherMax, expected units.Watts }{
+		{150, 100, 390}, {150, 400, 170}, {0, 100, 170},
+	} {
+		sites := []Site{newSite(0, -340, -340), newSite(1, -1000, 1000), newSite(2, -1000, c.otherMax)}
+		targets := []Target{
+			{Region: 0, Power: 10}, {Region: 1, Power: 20},
+			{Region: FleetRegion, Power: 350, OnTop: 150, CallPower: c.callPower},
+		}
+		expected, setpoints := []units.Watts{-340, c.expected, c.otherMax}, make([]units.Watts, len(sites))
+		Split(sites, targets, setpoints)
+		require.Equal(t, expected, setpoints, "%+v", c)
+		for index := range sites {
+			sites[index].Current = setpoints[index]
+		}
+		Adjust(sites, targets, setpoints)
+		require.Equal(t, expected, setpoints, "%+v, after a correction", c)
+	}
+}

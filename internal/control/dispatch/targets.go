@@ -16,6 +16,8 @@ type Target struct {
 	// OnTop is the part of Power that the sites under inner targets may deliver beyond those, as far as the other sites
 	// cannot. It and the two flags are zero for a region or a group without inner targets.
 	OnTop units.Watts
+	// CallPower is the part of OnTop of the standby calls. It is zero without inner targets.
+	CallPower units.Watts
 	// Optional is the part of Power that must not spend sold energy. The caller restricts the sites for it.
 	Optional units.Watts
 	// CoversRegions is set if a firm order of the scope may spend sold energy on power that an inner target lacks.

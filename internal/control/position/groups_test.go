@@ -20,7 +20,7 @@ func TestOrdersIncludeTheInnerTargetsAndSalesComeOnTop(t *testing.T) {
 		{Region: feeder, Power: 10, Optional: 10},
 		{Region: node, Power: 30, Optional: 10, OnTop: 20, AddsToRegions: true},
 		{Region: 0, Power: 100, Optional: 80},
-		{Region: dispatch.FleetRegion, Power: 105, Optional: 80, OnTop: 5, AddsToRegions: true},
+		{Region: dispatch.FleetRegion, Power: 105, Optional: 80, OnTop: 5, CallPower: 5, AddsToRegions: true},
 	}, ComputeTargets([]Claim{
 		{Kind: KindOrder, Scope: 0, Power: 100}, {Kind: KindCall, Scope: dispatch.FleetRegion, Power: 5},
 		{Kind: KindSchedule, ID: 1, Scope: node, Power: 20}, {Kind: KindSignal, Scope: feeder, Power: 10},

@@ -179,6 +179,9 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 		} else {
 			target.OnTop += due.Power
 		}
+		if claim.Kind == KindCall && len(targets) > 1 {
+			target.CallPower += due.Power
+		}
 	}
 	hasInner, parents := make([]bool, len(targets)), dispatch.ListParents(targets)
 	for index, parent := range parents {

@@ -49,7 +49,7 @@ func TestComputeTargets(t *testing.T) {
 		},
 		"a call adds to discharge and displaces charge": {
 			[]Claim{call, newClaim(KindSchedule, north, 300), newClaim(KindSchedule, south, -300)},
-			[]dispatch.Target{{Region: north, Power: 300}, {Region: fleet, Power: 1300, OnTop: 1000, AddsToRegions: true}},
+			[]dispatch.Target{{Region: north, Power: 300}, {Region: fleet, Power: 1300, OnTop: 1000, CallPower: 1000, AddsToRegions: true}},
 		},
 		"a call displaces a signal that outweighs a sale, and not that sale": {
 			[]Claim{call, newClaim(KindSchedule, fleet, 100), newClaim(KindSignal, fleet, -110)},
