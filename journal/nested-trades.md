@@ -36,11 +36,13 @@ The element for the other sites now has their true reach, which adds 16 bytes to
 ## Checks
 
 `carriesOuterSale` had rejected a scope that carries a signal from its base. That had stopped the [first attempt](bugs/settlement/unreachable-inner-orders-absorb-sale.md).
-It now accepts a signal as it does a sale, up to what the other sites lack, and `limits` 20046 and 20138 pass.
+It now accepts a signal as it does a sale, up to what the other sites lack, also under an outer order.
 
-`limits` 20105 newly fails. A region whose order exceeds its reach 16-fold charges with 1 MW for a fleet signal, although the other sites could take that. It rests before that,
-and then moves in slices, so the plan is probably preparing one of its sites for a later order. The check accepts any carried power from a reachable target, but only
-necessary power from an unreachable one. It was left that strict.
+`minute` 147 and `limits` 20105 still failed then, because the other sites had the power. In both, the energy plan had narrowed their sustained ranges, so the region
+carried the signal, as the manual says. A first guess, that its sites were preparing for a later order, was wrong. The check accepts any carried power from a reachable target.
+From an unreachable one it now accepts what the other sites cannot hold for an hour, which is the plan's horizon for a signal.
+
+`groups` 10 and 12 failed because the check shared the product's error. It expected the other regions to offset a covered order, with up to 90 MW beside a purchase of 1.5 MW.
 
 ## Costs
 
