@@ -153,8 +153,12 @@ func TestRegionCarriesASaleFromTheReachablePartOfItsTarget(t *testing.T) {
 func TestRegionCarriesASignalBesideAnOrderOfTheFleet(t *testing.T) {
 	for _, test := range []struct {
 		northPower, southLimit units.Watts
+		southWh                float64
 		isViolation            bool
-	}{{-1000, 10_000, false}, {0, 1500, false}, {0, 2000, true}, {500, 1000, true}} {
+	}{
+		{-1000, 10_000, 10_000, false}, {0, 1500, 10_000, false}, {0, 2000, 10_000, true}, {500, 1000, 10_000, true},
+		{0, 10_000, 1500, false}, {0, 10_000, 2000, true},
+	} {
 		claims := []Claim{
 			newClaim("", Order, 500, 1, 30), newClaim("", Signal, 1000, 1, 30), newClaim("north", Order, -1800, 1, 30),
 		}
@@ -163,7 +167,7 @@ func TestRegionCarriesASignalBesideAnOrderOfTheFleet(t *testing.T) {
 		for index, limits := range []PowerRange{{-1000, 10_000}, {-10_000, test.southLimit}} {
 			fleet.Sites[index].GetState = func(units.Instant) SiteState {
 				return SiteState{
-					Power: powers[index], Range: limits, IsLeased: true, DeliverableWh: 1000, FreeCapacityWh: 1000,
+					Power: powers[index], Range: limits, IsLeased: true, DeliverableWh: test.southWh, FreeCapacityWh: 1000,
 				}
 			}
 		}

@@ -180,7 +180,31 @@ func (f *Fleet) computeLackingOnTop(scope *Scope, t units.Instant) units.Watts {
 			due -= f.computeLimits(inner, t, f.findTargetAge(inner, t, t)).permitted.clamp(inner.FindTarget(t).Power)
 		}
 	}
-	return units.LimitAmount(due-f.sumUntargetedReach(scope, t).clamp(due), onTop)
+	reach := f.sumUntargetedReach(scope, t)
+	if !claims[Signal].mayBeIdle {
+		reach = reach.clampRange(f.sumUntargetedSustainedPower(scope, t))
+	}
+	return units.LimitAmount(due-reach.clamp(due), onTop)
+}
+
+// signalHorizon is the time for which the center expects a signal, and an order without a duration, to go on.
+const signalHorizon = time.Hour
+
+// sumUntargetedSustainedPower returns the power that the sites of scope under no inner target can hold for signalHorizon.
+func (f *Fleet) sumUntargetedSustainedPower(scope *Scope, t units.Instant) (sum PowerRange) {
+	inners := scope.listActiveInner(t)
+	for index := range f.Sites {
+		site := &f.Sites[index]
+		isTargeted := slices.ContainsFunc(inners, func(inner *Scope) bool { return inner.includes(site.Region) })
+		if scope.includes(site.Region) && !isTargeted {
+			state := site.GetState(t)
+			sum = sum.add(state.Range.clampRange(PowerRange{
+				-units.Watts(state.FreeCapacityWh / signalHorizon.Hours()),
+				units.Watts(state.DeliverableWh / signalHorizon.Hours()),
+			}))
+		}
+	}
+	return sum
 }
 
 // sumUntargetedReach returns the reachable power at t of the sites of scope that are under no target inside it.
