@@ -159,9 +159,13 @@ func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits b
 			sum, target.Power = sum.add(inner), target.Power+inner.clamp(power-target.Power)
 		}
 		lacking := newPoint(units.LimitAmount(power-target.Power, -target.Power)).include(0)
-		var carried units.Watts // What its groups carry for the scopes around it fills no part of its own target.
+		var carried, innerPower units.Watts // What its groups carry for the scopes around it fills no part of its own target.
 		for _, inner := range region.listActiveInner(t) {
 			carried += inner.getPower(t) - inner.FindTarget(t).Power
+			innerPower += inner.FindTarget(t).Power
+		}
+		if innerPower != 0 && f.hasRequestedOrder(region, t) { // It also asks its other sites to offset those targets.
+			lacking = lacking.include(units.LimitAmount(power-target.Power, innerPower-target.Power))
 		}
 		lacking = lacking.include(units.LimitAmount(power-target.addition.clamp(carried)-target.Power, -target.Power))
 		bound := newPoint(power - target.getRange().clamp(power))
