@@ -235,7 +235,11 @@ func (c *claimInterval) sumSupplies(zones []*zoneState) {
 func (s *claimedScope) computeBase() units.Watts {
 	inner, own := s.innerTarget-s.innerShortfall, s.target.Power-s.innerTarget
 	if s.hasOrder {
-		own = s.ownSupply.getReach().GetRange().Add(lease.PowerRange{}.Extend(s.target.OnTop)).Clamp(own + s.innerShortfall)
+		own = s.ownSupply.getReach().GetRange().Add(
+			lease.PowerRange{}.Extend(s.target.OnTop),
+		).Clamp(
+			own + s.innerShortfall,
+		)
 	}
 	return s.supply.getReach().GetRange().Clamp(inner + own)
 }

@@ -167,7 +167,11 @@ func TestRegionCarriesASignalBesideAnOrderOfTheFleet(t *testing.T) {
 		for index, limits := range []PowerRange{{-1000, 10_000}, {-10_000, test.southLimit}} {
 			fleet.Sites[index].GetState = func(units.Instant) SiteState {
 				return SiteState{
-					Power: powers[index], Range: limits, IsLeased: true, DeliverableWh: test.southWh, FreeCapacityWh: 1000,
+					Power:          powers[index],
+					Range:          limits,
+					IsLeased:       true,
+					DeliverableWh:  test.southWh,
+					FreeCapacityWh: 1000,
 				}
 			}
 		}
