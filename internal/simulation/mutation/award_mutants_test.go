@@ -23,7 +23,7 @@ var awardMutants = []mutant{
 	{
 		"C1 order takes the energy of an award",
 		detector{"control/round", "TestOrderLeavesTheEnergyOfAnAward", "ordered energy"},
-		[]replacement{{"control/round/award_curtailment.go", "filter.curtailments = reservation.Curtailments", ""}},
+		[]replacement{{"control/round/plan_filter.go", "filter.curtailments = reservation.Curtailments", ""}},
 	},
 	{
 		"C1 sale keeps its power from an award in a shortage",
