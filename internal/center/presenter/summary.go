@@ -227,8 +227,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.oldestAge = max(s.oldestAge, view.Now.Sub(record.SampledAt))
 	if status.Flags&wire.FlagChargeInvalid == 0 {
 		s.Charge += status.Charge
-		isTrading := status.Flags&(wire.FlagIslanded|wire.FlagDeviceFault) == 0
-		if isTrading && row.Service != escrow.OutOfService && !row.IsBlocked {
+		if view.CanDischarge(index) && row.Service != escrow.OutOfService && !row.IsBlocked {
 			s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
 		}
 	}

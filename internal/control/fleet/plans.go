@@ -17,7 +17,8 @@ func (s *State) GetPlan(site units.SiteIndex) commercial.SavedPlan {
 // TogglesDemandLimits reports whether a saved plan may have OverrideToggles.
 func (s *State) TogglesDemandLimits() bool { return s.hasVersion6() }
 
-func (s *State) getMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) {
+// GetMeterLimits returns the limits that the envelope of a site has.
+func (s *State) GetMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) {
 	if limits.Import = s.Economics.GetImportLimit(site); int(site) < len(s.Economics.Terms) {
 		limits.Export = s.Economics.Terms[site].Export
 	}
@@ -37,9 +38,9 @@ func (s *State) getMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) 
 func (t *transaction) applyPlans() {
 	for _, plan := range t.command.Plans {
 		t.Plans = append(t.Plans, make([]commercial.SavedPlan, len(t.Sites)-len(t.Plans))...)
-		previous := t.getMeterLimits(plan.Site)
+		previous := t.GetMeterLimits(plan.Site)
 		t.Plans[plan.Site] = plan.Value
-		if t.getMeterLimits(plan.Site) != previous {
+		if t.GetMeterLimits(plan.Site) != previous {
 			t.issueEnvelope(plan.Site)
 		}
 	}

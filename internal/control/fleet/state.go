@@ -248,7 +248,7 @@ func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lea
 	floors.Raise = site.EnvelopeRaise
 	envelope := lease.Envelope{
 		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
-		Floors: floors, Power: rated, FallbackPower: rated, Meter: s.getMeterLimits(index),
+		Floors: floors, Power: rated, FallbackPower: rated, Meter: s.GetMeterLimits(index),
 		Setpoint: timetable.Initial, Changes: timetable.Changes, Lapse: s.getLapse(index),
 		IsIslandLossSaved: site.IsIslandLossSaved, Offline: s.getOfflineTimetable(index),
 	}

@@ -133,8 +133,7 @@ func ReadPosition(read func(func(*View)), supply *capability.Supply) *capability
 func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yield raiseYield) []capability.Site {
 	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
 	status, accounting := &record.Status, v.State.Ledger.Policy.Accounting
-	isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
-	if row.State != escrow.Leased || row.IsBlocked || isFaulted || !v.staysInContact(index) {
+	if row.State != escrow.Leased || row.IsBlocked || !status.CanDeliver() || !v.staysInContact(index) {
 		return sites
 	}
 	// The reserve of an active raise is a claim with an end. That of an ended one stays until it is released.
@@ -153,14 +152,15 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		Efficiency:     terms.Efficiency,
 		ShareHeadroom:  max(delivery.AddLoss(delivery.ComputeReserve(shareLimit))-row.Granted, 0),
 		Power:          lease.PowerRange{Min: -rated, Max: v.getDischargePower(index)},
-		Import:         v.State.Economics.GetImportLimit(index),
-		Export:         terms.Export,
 		ChargeDerating: rated - v.getChargePower(index),
 		Load:           status.Load,
 		Outlook:        v.GetOutlook(index),
 		IsRefilling:    status.Flags&wire.FlagRefilling != 0,
 	}
-	if row.IsLimited { // Only a share that can pass the limit is raised (G3).
+	site.Import, site.Export = v.getConnectionLimits(index)
+	if !v.canHoldShare(index) {
+		site.ShareHeadroom = 0
+	} else if row.IsLimited { // Only a share that can pass the limit is raised (G3).
 		site.ShareHeadroom = min(site.ShareHeadroom, max(delivery.AddLoss(row.MaxDeliverable)-row.Granted, 0))
 	}
 	maxShare := max(site.Capacity-site.Floor, 0) + max(row.Granted, accounting.GetOverlap(site.Floor))

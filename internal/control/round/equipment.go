@@ -7,7 +7,6 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // GetCapacity returns the smaller of a site's registered and installed capacities.
@@ -44,17 +43,47 @@ func (v *View) getRatedPower(site units.SiteIndex) units.Watts {
 	return min(registered, cmp.Or(v.Records[site].Status.RatedPower, registered))
 }
 
-// getDischargePower is getRatedPower less the inverter's present derating.
+// getDischargePower is getRatedPower less the inverter's present derating. It is zero while isDischargeBlocked.
 func (v *View) getDischargePower(site units.SiteIndex) units.Watts {
+	if v.isDischargeBlocked(site) {
+		return 0
+	}
 	return max(v.getRatedPower(site)-v.Records[site].Status.Derating, 0)
 }
 
-// getChargePower is getRatedPower within the inverter's present setting for charging.
-func (v *View) getChargePower(site units.SiteIndex) units.Watts {
+// isDischargeBlocked reports whether a site has an export limit, and has lost the meter that it needs for it.
+func (v *View) isDischargeBlocked(site units.SiteIndex) bool {
+	return v.Records[site].Status.HasLostMeter() && v.State.Economics.GetTerms(site).Export.IsSet
+}
+
+// CanDischarge reports whether the newest status of a site shows no fault that keeps it from discharging.
+func (v *View) CanDischarge(site units.SiteIndex) bool {
+	return v.Records[site].Status.CanDeliver() && !v.isDischargeBlocked(site)
+}
+
+// getChargeSetting is getRatedPower within the inverter's present setting for charging.
+func (v *View) getChargeSetting(site units.SiteIndex) units.Watts {
 	if status := &v.Records[site].Status; status.ChargeDerating != 0 {
 		return min(v.getRatedPower(site), status.RatedPower-status.ChargeDerating)
 	}
 	return v.getRatedPower(site)
+}
+
+// getChargePower is getChargeSetting, except that a site with an import or demand limit and a lost meter only keeps
+// its floor.
+func (v *View) getChargePower(site units.SiteIndex) units.Watts {
+	if v.Records[site].Status.HasLostMeter() && v.State.GetMeterLimits(site).BoundsImport() {
+		return min(v.getChargeSetting(site), v.getRatedPower(site)/minRechargeDivisor)
+	}
+	return v.getChargeSetting(site)
+}
+
+// getConnectionLimits returns the import limit and the export limit that a site holds against its load.
+func (v *View) getConnectionLimits(site units.SiteIndex) (importLimit, exportLimit lease.MeterLimit) {
+	if v.Records[site].Status.HasLostMeter() {
+		return importLimit, exportLimit
+	}
+	return v.State.Economics.GetImportLimit(site), v.State.Economics.GetTerms(site).Export
 }
 
 // getInstalledDelivery returns the delivery of a site's share at the power that its battery can discharge now (E8).
@@ -98,13 +127,7 @@ func (v *View) getCountableEnergy(site units.SiteIndex) units.WattHours {
 
 // canHoldShare reports whether a site's equipment and stops would let it confirm a larger share.
 func (v *View) canHoldShare(site units.SiteIndex) bool {
-	status := &v.Records[site].Status
-	if v.State.Ledger.Rows[site].IsBlocked ||
-		status.Faults&wire.FaultMeterLost != 0 && v.State.Economics.GetTerms(site).Export.IsSet {
-		return false
-	}
-	return !status.HasLastingChargeFault() && status.Faults&wire.FaultTimerUntested == 0 &&
-		status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) == 0
+	return !v.State.Ledger.Rows[site].IsBlocked && v.CanDischarge(site)
 }
 
 // LacksMeter reports whether a site has terms that need a building meter, and no such meter.

@@ -168,13 +168,13 @@ func (v *View) estimateUsableRange(index units.SiteIndex) lease.PowerRange {
 
 // getConnectionRange returns the power that keeps a site within its import limit and its export limit.
 func (v *View) getConnectionRange(index units.SiteIndex) lease.PowerRange {
-	load, terms := v.Records[index].Status.Load, v.State.Economics.GetTerms(index)
-	power := allowance.UnlimitedPowers.GetRange()
-	if limit := v.State.Economics.GetImportLimit(index); limit.IsSet {
-		power.Min = load - limit.Power
+	load, power := v.Records[index].Status.Load, allowance.UnlimitedPowers.GetRange()
+	importLimit, exportLimit := v.getConnectionLimits(index)
+	if importLimit.IsSet {
+		power.Min = load - importLimit.Power
 	}
-	if terms.Export.IsSet {
-		power.Max = max(load+terms.Export.Power, power.Min)
+	if exportLimit.IsSet {
+		power.Max = max(load+exportLimit.Power, power.Min)
 	}
 	return power
 }

@@ -157,7 +157,7 @@ func (v *View) hasNearRaise(site units.SiteIndex) bool {
 
 // getMaxChargePower returns the magnitude of the power at which a site below its floor charges.
 func (v *View) getMaxChargePower(site units.SiteIndex) units.Watts {
-	power, status := v.getChargePower(site), &v.Records[site].Status
+	power, status := v.getChargeSetting(site), &v.Records[site].Status
 	if limit := v.State.Economics.GetImportLimit(site); limit.IsSet {
 		// A load that is at the limit now is unlikely to stay there, so it does not force the floor days ahead.
 		power = min(power, max(limit.Power-status.Load, limit.Power/10))

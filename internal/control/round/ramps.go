@@ -122,7 +122,7 @@ func (s *dispatchState) resizeRamps() {
 // getRechargePower returns the power at which a site recharges to its floor. No demand limit applies to it.
 func (v *View) getRechargePower(index units.SiteIndex) units.Watts {
 	power := -v.getChargePower(index)
-	if limit := v.State.Economics.GetImportLimit(index); limit.IsSet {
+	if limit, _ := v.getConnectionLimits(index); limit.IsSet {
 		power = min(max(power, v.Records[index].Status.Load-limit.Power), 0)
 	}
 	return v.RestrictToAllowance(index, lease.PowerRange{Min: power}).Min
@@ -131,8 +131,7 @@ func (v *View) getRechargePower(index units.SiteIndex) units.Watts {
 // mustRecharge reports whether a site would recharge at full power under the total floor.
 func (v *View) mustRecharge(index units.SiteIndex, floor units.WattHours) bool {
 	status := &v.Records[index].Status
-	canCharge := status.Flags&(wire.FlagIslanded|wire.FlagDeviceFault|wire.FlagChargeInvalid) == 0 &&
-		status.Faults&wire.FaultsWithoutPower == 0
+	canCharge := status.CanDeliver() && status.Flags&wire.FlagChargeInvalid == 0
 	return canCharge && v.State.Sites[index].GetStopKind() == lease.StopNone && status.Available.Max >= 0 &&
 		max(status.Charge, status.RestLevel) < floor
 }

@@ -156,13 +156,12 @@ func (l *leader) applySitePlan(
 }
 
 func isHeldAtZero(status *wire.Status) bool {
-	return status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault|wire.FlagIslanded) != 0 ||
-		status.Faults&wire.FaultsWithoutPower != 0 || status.Limit == wire.LimitOperatorStop
+	return !status.CanDeliver() || status.Flags&wire.FlagChargeInvalid != 0 || status.Limit == wire.LimitOperatorStop
 }
 
 // estimateLowestPower returns the lowest power of a responsive site without its demand limit.
 func (v *View) estimateLowestPower(index units.SiteIndex) units.Watts {
-	status, rated := &v.Records[index].Status, v.State.Sites[index].RatedPower
+	status, rated := &v.Records[index].Status, v.getChargePower(index)
 	chargeHeadroom := max(v.GetCapacity(index)-status.Charge, 0)
 	lowest := max(-rated, -chargeHeadroom.Over(commandHorizon))
 	// The running power may continue. Otherwise each acknowledgement would shrink the range and cause another entry.

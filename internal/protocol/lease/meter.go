@@ -30,6 +30,11 @@ type MeterLimits struct {
 	ToggledDemand units.Watts
 }
 
+// BoundsImport reports whether any of the limits restricts charging, during the lease or after it.
+func (m MeterLimits) BoundsImport() bool {
+	return m.Import.IsSet || m.Demand.IsSet || m.FallbackDemand.IsSet
+}
+
 // Toggles holds the ascending offsets at which a condition is inverted. Unused elements are zero, and come last.
 type Toggles [4]time.Duration
 

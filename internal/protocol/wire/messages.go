@@ -187,6 +187,14 @@ type Statement struct {
 // HasLastingChargeFault is false after a lone invalid sample, which keeps Held and the last plausible Charge.
 func (s *Status) HasLastingChargeFault() bool { return s.Flags&FlagChargeInvalid != 0 && s.Held == 0 }
 
+// CanDeliver reports whether the condition of the site lets its battery exchange power with the grid.
+func (s *Status) CanDeliver() bool {
+	return s.Flags&(FlagDeviceFault|FlagIslanded) == 0 && s.Faults&FaultsWithoutPower == 0 && !s.HasLastingChargeFault()
+}
+
+// HasLostMeter reports whether the site applies no meter limit, and instead runs in no direction that one bounds.
+func (s *Status) HasLostMeter() bool { return s.Faults&FaultMeterLost != 0 }
+
 // HasStop reports whether the site enforces the stop of a site that is out of service.
 func (s *Status) HasStop() bool { return s.Limit == LimitStopping || s.Limit == LimitStopped }
 

@@ -39,7 +39,7 @@ func limitWithoutMeter(limits lease.MeterLimits) constraint {
 	if limits.Export.IsSet {
 		limit.power.Max = 0
 	}
-	if limits.Import.IsSet || limits.Demand.IsSet || limits.FallbackDemand.IsSet {
+	if limits.BoundsImport() {
 		limit.power.Min = 0
 	}
 	return limit
