@@ -30,8 +30,8 @@ var errMayRepeat = errors.New(
 	"its call may repeat one from before the recovery, because it starts on receipt and the backup lacks it; " +
 		"if it does, end the call")
 
-var errMayFollowLostCall = errors.New(
-	"the recovery may have lost the first part of its call, so its report is ESTIMATED and omits that energy")
+var errMayLackLostCall = errors.New(
+	"the recovery may have lost a part of its calls, so its report is ESTIMATED and omits that energy")
 
 // callRefusal is the reason why a call was not placed while the calls had the given version.
 type callRefusal struct {
@@ -330,16 +330,14 @@ func (s *snapshot) findCallProblems(events []*savedEvent, refusals map[string]ca
 	}
 	isOutranked := findOutrankedEvents(events)
 	for _, current := range events {
-		if problem := s.findMissedCall(current); problem != nil && !isOutranked[current] {
+		hasCall := slices.ContainsFunc(s.calls, func(call fleet.Call) bool { return call.BelongsToEvent(current.ID) })
+		if hasCall && !current.IsDeleted && s.mayLackLostCall(current) {
+			problems[current.ID] = cmp.Or(problems[current.ID], errMayLackLostCall)
+		} else if problem := s.findMissedCall(current); problem != nil && !isOutranked[current] {
 			problems[current.ID] = problem
 		}
 		if current.MayRepeat && !current.IsDeleted && s.now < current.end {
 			problems[current.ID] = cmp.Or(problems[current.ID], errMayRepeat)
-		}
-		for _, call := range s.calls.ListOpen() {
-			if call.Start >= s.recoveredAt && call.BelongsToEvent(current.ID) && s.mayFollowLostCall(current, &call) {
-				problems[current.ID] = cmp.Or(problems[current.ID], errMayFollowLostCall)
-			}
 		}
 	}
 	return problems

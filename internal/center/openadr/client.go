@@ -67,7 +67,7 @@ type snapshot struct {
 	savesFormerLimits, boundsImports                                    bool
 	// recoveryEpoch is 0 unless the cluster has been recovered.
 	recoveryEpoch uint64
-	recoveredAt   fleet.UnixMilli
+	lostPeriods   []fleet.LostPeriod
 	// endedCalls holds the client's calls that an operator ended or cancelled.
 	endedCalls fleet.CallLog
 }
@@ -99,7 +99,7 @@ func (c *Client) readSnapshot() (state *snapshot) {
 			state.coversSavedLimit[direction] = coversLimit(view.State, direction, state.limits[direction])
 		}
 		if view.State.Version.Epoch > lease.FirstEpoch {
-			state.recoveryEpoch, state.recoveredAt = view.State.Version.Epoch, view.State.RecoveredAt
+			state.recoveryEpoch, state.lostPeriods = view.State.Version.Epoch, slices.Clone(view.State.LostPeriods)
 		}
 		for _, call := range state.calls {
 			if call.Actor != actor || call.IsOpen() || call.State == fleet.CallCompleted || call.EndedBy == actor {

@@ -11,7 +11,6 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -79,15 +78,13 @@ func recoverAfterModification(t *testing.T, powersKW ...int) (problem, reports s
 	return problem, fmt.Sprintf("%s", f.ListReports())
 }
 
-func TestKnownIssueReportIsEstimatedIfARecoveryHasLostAModificationThatRan(t *testing.T) {
+func TestReportIsEstimatedIfARecoveryHasLostAModificationThatRan(t *testing.T) {
 	for name, powersKW := range map[string][]int{
 		"extension": {5, 5, 5}, "ended extension": {5, 5}, "whole interval": {5, 6, 0, 7}, "last interval": {5, 6},
 	} {
 		problem, reports := recoverAfterModification(t, powersKW...)
-		expectedfailure.Run(t, "ESTIMATED", func(t require.TestingT) {
 			require.Contains(t, reports, "ESTIMATED", name)
 			require.Contains(t, problem, "the recovery may have lost", name)
-		})
 	}
 }
 

@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
+	"zephra.example/zephra/internal/protocol/lease"
 )
 
 const (
@@ -87,6 +87,7 @@ func (s *snapshot) buildReport(event *savedEvent) (result *report, isPending boo
 	}
 	mappings, _ := event.listReportMappings(&s.State) // describeProblem reports the error.
 	isRequested := len(mappings) > 0 && !event.IsReported
+	mayBePartial := event.MayRepeat || s.mayLackLostCall(event)
 	var intervals []interval
 	for _, call := range s.calls {
 		// The event has no interval left, so ReconcileCalls cancels a call that has yet to start.
@@ -97,7 +98,7 @@ func (s *snapshot) buildReport(event *savedEvent) (result *report, isPending boo
 		if call.IsOpen() || isRequested && !call.IsMetered() && s.now < call.End.Add(maxMeteringWait) {
 			return nil, true
 		}
-		intervals = append(intervals, buildInterval(&call, event.ID, mappings, s.mayFollowLostCall(event, &call)))
+		intervals = append(intervals, buildInterval(&call, event.ID, mappings, mayBePartial))
 	}
 	if len(intervals) == 0 || !isRequested {
 		return nil, false
@@ -113,22 +114,33 @@ func (s *snapshot) buildReport(event *savedEvent) (result *report, isPending boo
 	return result, false
 }
 
-// mayFollowLostCall reports whether the interval of call began before a recovery, and before each of its saved calls.
-// The batteries may then have delivered energy for it that no call has.
-func (s *snapshot) mayFollowLostCall(event *savedEvent, call *fleet.Call) bool {
-	if event.startsOnReceipt {
-		return event.MayRepeat
+// mayLackLostCall reports whether the event asks for power at a time that a recovery has lost, and that none of its
+// saved calls covers. The batteries may then have delivered energy for it that no call has.
+func (s *snapshot) mayLackLostCall(event *savedEvent) bool {
+	for _, lost := range s.lostPeriods {
+		recoveredAt := lost.End.Add(-lease.Duration)
+		for _, part := range event.segments[client.OpenADRStandbyCall] {
+			if part.requestsPower() && !s.isCoveredByCalls(event, max(part.start, lost.Start), min(part.end, recoveredAt)) {
+				return true
+			}
+		}
 	}
-	var intervalID int
-	var start fleet.UnixMilli
-	if _, err := fmt.Sscanf(call.Reference, event.ID+"/%d/%d-", &intervalID, &start); err != nil {
-		return false
+	return false
+}
+
+// isCoveredByCalls reports whether the event's calls run throughout the time from start to end of its intervals.
+func (s *snapshot) isCoveredByCalls(event *savedEvent, start, end fleet.UnixMilli) bool {
+	for previous := start - 1; previous < start && start < end; {
+		previous = start
+		for index := range s.calls {
+			if call := &s.calls[index]; call.BelongsToEvent(event.ID) {
+				if shift := event.getCallShift(call); call.Start.Add(-shift) <= start {
+					start = max(start, call.End.Add(-shift))
+				}
+			}
+		}
 	}
-	prefix := fmt.Sprintf("%s/%d/%d-", event.ID, intervalID, start)
-	start = start.Add(event.getCallShift(call))
-	return start < min(s.recoveredAt, call.Start) && !slices.ContainsFunc(s.calls, func(other fleet.Call) bool {
-		return strings.HasPrefix(other.Reference, prefix) && other.Start < call.Start
-	})
+	return start >= end
 }
 
 func buildInterval(call *fleet.Call, eventID string, mappings []reportMapping, mayBePartial bool) (result interval) {
