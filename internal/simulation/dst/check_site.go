@@ -155,7 +155,7 @@ func (c *siteProcess) checkFallback() {
 	if c.sim.now <= c.leaseDeadline {
 		return
 	}
-	state, restLevel := c.battery.ComputeState(), c.getTotalFloor()+c.definition.Capacity/restLevelDivisor
+	state, restLevel := c.battery.ComputeState(), c.getTotalFloor()+c.getRestMargin()
 	if c.isLeased ||
 		c.envelope != nil && c.getFallbackDischargeLimit() == 0 && state.Power < 0 &&
 			state.ChargeWh > float64(restLevel) && !c.followsOfflineTimetable(state.Power, c.sim.now) {

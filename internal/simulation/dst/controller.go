@@ -30,7 +30,9 @@ type siteHost struct {
 	battery *simulated.Battery
 	// statedStartDelay replaces that of the nameplate, unless it is zero.
 	statedStartDelay time.Duration
-	batteryEvents    []siteconfig.BatteryEvent
+	// statedError is added to the measurement error of the nameplate.
+	statedError   units.WattHours
+	batteryEvents []siteconfig.BatteryEvent
 	// spool holds the unconfirmed readings on the site's disk, and spoolBackup an old copy of that disk.
 	spool, spoolBackup []wire.Reading
 	stopMarker         stopMarker

@@ -254,7 +254,7 @@ func (s *simulation) comparePower(state *fleet.State) error {
 			}
 			// A battery that is further than marginWh from a limit can run at its rated power.
 			ratedPower, capacity := float64(h.definition.RatedPower), float64(h.definition.Capacity)
-			marginWh := ratedPower*2*commandTimeout.Hours() + capacity/restLevelDivisor
+			marginWh := ratedPower*2*commandTimeout.Hours() + capacity/restLevelDivisor + float64(2*h.statedError)
 			if battery.ChargeWh > float64(h.getTotalFloor())+marginWh {
 				dischargeHeadroom += h.definition.RatedPower - battery.Power
 			}

@@ -182,7 +182,7 @@ func (o *siteObserver) ignoreDrift(state *tracking.SiteState) {
 func (o *siteObserver) computeHeadroom(battery simulated.State, share units.WattHours) float64 {
 	truth := siteTruth{applied: o.applied}
 	truth.applied.Share = share
-	return battery.ChargeWh - float64(truth.getTotalFloor()+o.definition.Capacity/restLevelDivisor)
+	return battery.ChargeWh - float64(truth.getTotalFloor()+o.getRestMargin())
 }
 
 // computeRaiseClaim returns the charge above the applied floors that the site's temporary raises claim by now (D4). A

@@ -53,6 +53,8 @@ type Profile struct {
 	hasWatches bool
 	// hasSlowInverters gives the sites inverterDelays. It implies SkipsTracking.
 	hasSlowInverters bool
+	// hasInexactInverters gives the sites the measurement error of inverterErrorDivisor.
+	hasInexactInverters bool
 }
 
 // In one of backlogSeedInterval seeds, the leader has the backlogs of statuses of a large fleet.

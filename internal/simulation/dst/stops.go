@@ -59,7 +59,7 @@ func (h *siteHost) checkOperatorStop(battery simulated.State) {
 	if !h.applied.IsOperatorStop || battery.Power == 0 || battery.IsIslanded || battery.IsEventResult {
 		return
 	}
-	restLevel := float64(h.getTotalFloor() + h.definition.Capacity/restLevelDivisor)
+	restLevel := float64(h.getTotalFloor() + h.getRestMargin())
 	if battery.Power > 0 || -battery.Power > max(h.definition.RatedPower/selfDischargeDivisor, 1) ||
 		h.controller.envelope != nil && battery.ChargeWh > restLevel && !h.isLossUnreported {
 		reportViolation(

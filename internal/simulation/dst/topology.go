@@ -122,6 +122,9 @@ func (s *simulation) startSite(h *siteHost, battery siteconfig.Battery) {
 		delays := inverterDelays[len(s.sites)%len(inverterDelays)]
 		battery.ResponseDelayMillis, h.statedStartDelay = delays.actual.Milliseconds(), delays.stated
 	}
+	if s.profile.hasInexactInverters {
+		h.statedError = battery.Capacity / inverterErrorDivisor
+	}
 	var err error
 	h.battery, err = simulated.New(simulated.Config{
 		SiteID:        h.definition.ID,

@@ -20,7 +20,7 @@ def check_case(binary_directory: Path, is_control: bool) -> str:
         if cluster.run_command("reserve", "raise", "97%" if is_control else "98%", "--ready-by", "+60s", "--until", "+2h").exit_code:
             return "the raise is refused"
         time.sleep(60)
-        wait_until(lambda: abs(compute_true_energy_wh([site], time.time() - 20, time.time())) < 2, 180, "the site rests")
+        wait_until(lambda: abs(compute_true_energy_wh([site], time.time() - 20, time.time())) < 2, 90, "the site rests")
         cluster.run_command("reserve", "list-raises")
         cluster.run_command("alarms")
         state = cluster.get_json("/v1/sites/site-1")["reserve_state"]
