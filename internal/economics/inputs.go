@@ -122,7 +122,7 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 				ID:            state.Sites[index].ID,
 				Region:        row.Region,
 				Capacity:      view.GetCapacity(index),
-				Floor:         state.GetFloors(index).Total(),
+				Floor:         view.GetPlannedFloor(index),
 				Charge:        record.Status.Charge,
 				RatedPower:    state.Sites[index].RatedPower,
 				FormerPower:   state.Sites[index].FormerPower,

@@ -83,8 +83,8 @@ func TestReportIsEstimatedIfARecoveryHasLostAModificationThatRan(t *testing.T) {
 		"extension": {5, 5, 5}, "ended extension": {5, 5}, "whole interval": {5, 6, 0, 7}, "last interval": {5, 6},
 	} {
 		problem, reports := recoverAfterModification(t, powersKW...)
-			require.Contains(t, reports, "ESTIMATED", name)
-			require.Contains(t, problem, "the recovery may have lost", name)
+		require.Contains(t, reports, "ESTIMATED", name)
+		require.Contains(t, problem, "the recovery may have lost", name)
 	}
 }
 

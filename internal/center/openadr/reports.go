@@ -120,7 +120,8 @@ func (s *snapshot) mayLackLostCall(event *savedEvent) bool {
 	for _, lost := range s.lostPeriods {
 		recoveredAt := lost.End.Add(-lease.Duration)
 		for _, part := range event.segments[client.OpenADRStandbyCall] {
-			if part.requestsPower() && !s.isCoveredByCalls(event, max(part.start, lost.Start), min(part.end, recoveredAt)) {
+			if part.requestsPower() &&
+				!s.isCoveredByCalls(event, max(part.start, lost.Start), min(part.end, recoveredAt)) {
 				return true
 			}
 		}

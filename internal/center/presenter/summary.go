@@ -228,7 +228,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	if status.Flags&wire.FlagChargeInvalid == 0 {
 		s.Charge += status.Charge
 		if view.CanDischarge(index) && row.Service != escrow.OutOfService && !row.IsBlocked {
-			s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
+			s.Tradable += max(status.Charge-view.State.GetFloors(index).Total()-view.GetErrorMargin(index), 0)
 		}
 	}
 	if isUnconfirmed {

@@ -166,6 +166,8 @@ func (s Site) validateStatus(status *wire.Status) error {
 			status.Capacity, status.RatedPower, status.Derating)
 	case !isWithin(status.ChargeDerating, 0, status.RatedPower):
 		return fmt.Errorf("charge derating %d W is outside [0, %d W]", status.ChargeDerating, status.RatedPower)
+	case !isWithin(status.MeasurementError, 0, 2*s.Capacity): // RestLevel has the tighter bound.
+		return fmt.Errorf("measurement error %d Wh is outside [0, %d Wh]", status.MeasurementError, 2*s.Capacity)
 	case !isWithin(status.Sequence, 1, maxSequence) || !isWithin(status.Anchor.Sequence, 1, maxSequence):
 		return fmt.Errorf("status sequence %d or anchor sequence %d is outside [1, 2^48]",
 			status.Sequence, status.Anchor.Sequence)

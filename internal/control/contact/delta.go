@@ -103,6 +103,7 @@ func (c *recordCoder) codeSlot(slot int, sentAt units.Instant, record *StatusRec
 	codeValue(&c.residuals, &record.Status.KeptShareOffset, base.Status.KeptShareOffset)
 	codeValue(&c.residuals, &record.Status.PowerUpdateSeconds, base.Status.PowerUpdateSeconds)
 	codeValue(&c.residuals, &record.Status.ChargeDerating, base.Status.ChargeDerating)
+	codeValue(&c.residuals, &record.Status.MeasurementError, base.Status.MeasurementError)
 	*base = *record
 	return isValid
 }

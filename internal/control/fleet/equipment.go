@@ -18,12 +18,15 @@ type Equipment struct {
 	// IsStopped is set, for a retirement, if the site has confirmed that it is out of service (S5). It needs
 	// State.TracksPresence.
 	IsStopped bool `json:",omitempty"`
+	// MaxBase, unless zero, is the highest base that leaves room for the site's guard band. It needs
+	// State.BoundsBasesByGuardBands.
+	MaxBase units.WattHours `json:",omitempty"`
 }
 
 // SiteEquipment holds the Equipment that can affect one request.
 type SiteEquipment map[units.SiteIndex]Equipment
 
-// OtherSites is the key of SiteEquipment for the sum over the sites that a reserve change does not name.
+// OtherSites is the key of SiteEquipment for the missing reserve that no listed site accounts for.
 const OtherSites units.SiteIndex = MaxSiteCount
 
 // DependsOnCapacity reports whether the change is checked against the share capacity of the installed batteries.
@@ -31,9 +34,21 @@ func (c *Change) DependsOnCapacity() bool {
 	return c.SetSettings != nil || len(c.SetReserves) > 0 || c.StartRaise != nil || c.getRemovedSite() != ""
 }
 
+// BoundsBasesByGuardBands reports whether a request may have Equipment.MaxBase.
+func (s *State) BoundsBasesByGuardBands() bool { return s.hasVersion7() }
+
 // checkInstalledCapacity refuses a raise of the base that the site's installed battery cannot hold (E7).
 func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.WattHours) *Refusal {
 	row, capacity := &t.Ledger.Rows[site], t.equipment[site].Capacity
+	if maxBase := t.equipment[site].MaxBase; maxBase != 0 && base > max(row.GetBase(), maxBase) {
+		return newRefusal(
+			RefusedCapacity,
+			"a floor of %d Wh exceeds the %d Wh that the battery can confirm beside the "+
+				"error of its measured charge",
+			base,
+			maxBase,
+		)
+	}
 	if capacity == 0 || base <= max(row.GetBase(), escrow.GetUsableCapacity(capacity)) {
 		return nil
 	}
@@ -53,6 +68,13 @@ func (s SiteEquipment) SumMissingReserve() (missing units.WattHours) {
 		missing += equipment.MissingReserve
 	}
 	return missing
+}
+
+// AddOtherSites adds the part of missing, which is the whole fleet's, that the listed batteries do not account for.
+func (s SiteEquipment) AddOtherSites(missing units.WattHours) {
+	if others := missing - s.SumMissingReserve(); others > 0 {
+		s[OtherSites] = Equipment{MissingReserve: others}
+	}
 }
 
 // computeInstalledLoss returns the share capacity that a site's installed battery loses if its base rises to base.

@@ -64,7 +64,7 @@ func (v *View) excludeRestMargin(site units.SiteIndex, held units.WattHours) uni
 		return held
 	}
 	active := lease.Floors{ClientReserve: row.ActiveBase, Share: row.Granted, Accounting: accounting}
-	return min(held, max(active.Total(), held-row.Capacity/restMarginDivisor))
+	return min(held, max(active.Total(), held-v.getGuardMargin(site)))
 }
 
 // addPendingSites makes the sites that charge for a pending floor sources of the calls, unless the other sites can
@@ -135,7 +135,8 @@ func (s *callSupply) excludeForcedFloors() *callSupply {
 				remaining := raise.ReadyBy.Time().Sub(view.Time) - s.longestTime - fleet.ForcedChargeMargin
 				chargeable := float64(view.getMaxChargePower(index).For(max(remaining, 0))) / fleet.ForcedChargeFactor
 				stored := view.State.GetDelivery(index).SubtractLoss(units.WattHours(chargeable))
-				forced = max(forced, view.computeRaisedFloor(index, target)-stored-site.restLevel)
+				restLevel := view.computeRaisedFloor(index, target) + view.GetErrorMargin(index)
+				forced = max(forced, restLevel-stored-site.restLevel)
 			}
 		}
 		site.free -= units.LimitAmount(view.State.GetDelivery(index).SubtractLoss(forced), site.free)

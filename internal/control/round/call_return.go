@@ -16,7 +16,7 @@ func (s *callSupply) getReturnHeadroom(index int) units.WattHours {
 	row := &ledger.Rows[index]
 	limit := row.GetShareLimit(ledger.Policy.Accounting)
 	if limit > 0 { // The buffer of a full battery suspends no trade.
-		limit += row.Capacity - escrow.GetUsableCapacity(row.Capacity)
+		limit += row.Capacity - escrow.GetUsableCapacity(row.Capacity) - s.view.GetErrorMargin(units.SiteIndex(index))
 	}
 	return max(row.Delivery.ComputeReserve(limit)-row.GetReserve()+s.sites[index].released, 0)
 }

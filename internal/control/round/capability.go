@@ -187,7 +187,8 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		if yield == yieldCapacityAndCharge {
 			site.NearTarget = site.NearCapacity
 		}
-		room := escrow.GetUsableCapacity(site.Capacity) - accounting.GetShareOffset(v.getRaiseTarget(raise, index))
+		room := escrow.GetUsableCapacity(site.Capacity-v.GetErrorMargin(index)) -
+			accounting.GetShareOffset(v.getRaiseTarget(raise, index))
 		site.Raises = append(site.Raises, capability.Raise{
 			ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until, Held: held, Target: target,
 			Displaced: units.LimitAmount(row.Granted-room, site.Share),
@@ -216,7 +217,7 @@ func (v *View) predictRestLevel(index units.SiteIndex) units.WattHours {
 		return status.RestLevel
 	}
 	floors := v.State.GetFloors(index)
-	restLevel := floors.Total() + row.Capacity/restMarginDivisor
+	restLevel := floors.Total() + v.getRestMargin(index)
 	if status.KeepsFloors {
 		return max(restLevel+v.getKeptBaseExcess(index, row, floors.Accounting), status.RestLevel)
 	}
@@ -248,7 +249,7 @@ func (v *View) KeepsSoldEnergy(sites []units.SiteIndex) bool {
 	}
 	return !slices.ContainsFunc(sites, func(site units.SiteIndex) bool {
 		holding, floor := sold.FindHolding(site), v.State.GetFloors(site).Total()
-		free := v.State.GetDelivery(site).SubtractLoss(v.Records[site].Status.Charge - floor)
+		free := v.State.GetDelivery(site).SubtractLoss(v.Records[site].Status.Charge - floor - v.GetErrorMargin(site))
 		return floor > holding.MaxFloor || free < holding.Sold
 	})
 }

@@ -96,11 +96,17 @@ func (v *View) getInstalledDelivery(site units.SiteIndex) escrow.Delivery {
 	return delivery
 }
 
-// GetMissingReserve returns the part of a site's share capacity that its installed battery lacks, or that a pending
-// call duration will take.
+// GetMissingReserve returns the part of a site's share capacity that its installed battery lacks, or that its error
+// margin or a pending call duration takes.
 func (v *View) GetMissingReserve(site units.SiteIndex, accounting lease.Accounting) units.WattHours {
+	return v.computeMissingReserve(site, accounting, v.GetCapacity(site)-v.GetErrorMargin(site))
+}
+
+func (v *View) computeMissingReserve(
+	site units.SiteIndex, accounting lease.Accounting, capacity units.WattHours,
+) units.WattHours {
 	row, registeredPower := &v.State.Ledger.Rows[site], v.State.Sites[site].RatedPower
-	capacity, power := v.GetCapacity(site), cmp.Or(v.Records[site].Status.RatedPower, registeredPower)
+	power := cmp.Or(v.Records[site].Status.RatedPower, registeredPower)
 	if capacity == row.Capacity && power >= registeredPower && !v.State.Standby.HasPendingCallDuration() {
 		return 0
 	}
@@ -156,9 +162,12 @@ func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 		if update := change.SetSettings; update != nil && update.Accounting != nil {
 			accounting = *update.Accounting
 		}
+		var missing units.WattHours
 		for site := range units.SiteIndex(len(v.Records)) {
 			v.addEquipment(equipment, site, accounting)
+			missing += v.GetMissingReserve(site, accounting)
 		}
+		equipment.AddOtherSites(missing)
 	}
 	if site, exists := v.State.FindSite(change.RetireSite); exists && v.State.TracksPresence() &&
 		v.hasConfirmedServiceStop(site) {
@@ -172,11 +181,27 @@ func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 	return equipment
 }
 
-// addEquipment adds a site whose installed battery is smaller or weaker than the registered one.
+// addEquipment adds a site whose installed battery is smaller or weaker than the registered one. It omits the error
+// margin, which every site of a fleet may have.
 func (v *View) addEquipment(equipment fleet.SiteEquipment, site units.SiteIndex, accounting lease.Accounting) {
-	capacity, missing := v.GetCapacity(site), v.GetMissingReserve(site, accounting)
-	if missing > 0 || capacity < v.State.Ledger.Rows[site].Capacity {
+	capacity := v.GetCapacity(site)
+	if missing := v.computeMissingReserve(
+		site,
+		accounting,
+		capacity,
+	); missing > 0 ||
+		capacity < v.State.Ledger.Rows[site].Capacity {
 		equipment[site] = fleet.Equipment{Capacity: capacity, MissingReserve: missing}
+	}
+}
+
+// addMaxBase adds a site whose guard band does not fit above its usable capacity.
+func (v *View) addMaxBase(equipment fleet.SiteEquipment, site units.SiteIndex) {
+	maxBase := v.getMaxBase(site)
+	if maxBase < escrow.GetUsableCapacity(v.GetCapacity(site)) && v.State.BoundsBasesByGuardBands() {
+		entry := equipment[site]
+		entry.MaxBase = max(maxBase, 1)
+		equipment[site] = entry
 	}
 }
 
@@ -219,14 +244,13 @@ func (m *missingReserves) describeEquipment(view *View, change *fleet.Change) fl
 		if site, exists := view.State.FindSite(update.Site); exists {
 			m.changed = append(m.changed, site)
 			view.addEquipment(equipment, site, view.State.Ledger.Policy.Accounting)
+			view.addMaxBase(equipment, site)
 		}
 	}
 	for _, site := range m.changed {
 		m.updateSite(view, site)
 	}
 	m.changed = m.changed[:0]
-	if others := m.sum - equipment.SumMissingReserve(); others > 0 {
-		equipment[fleet.OtherSites] = fleet.Equipment{MissingReserve: others}
-	}
+	equipment.AddOtherSites(m.sum)
 	return equipment
 }

@@ -42,7 +42,7 @@ func (v *View) getKeptBaseExcess(index units.SiteIndex, row *escrow.Row, account
 
 // getShareLimit is row.GetShareLimit beside a kept base. That base limits increases, but displaces no granted share.
 func (v *View) getShareLimit(index units.SiteIndex, row *escrow.Row, accounting lease.Accounting) units.WattHours {
-	limit := row.GetShareLimit(accounting)
+	limit := v.subtractErrorMargin(index, row.GetShareLimit(accounting), row.Capacity)
 	return max(limit-v.getKeptBaseExcess(index, row, accounting), min(limit, row.Granted))
 }
 

@@ -186,12 +186,14 @@ func (v *View) estimateRechargePower(index units.SiteIndex) units.Watts {
 	// A site rests two guard bands above its floors, and recharges at full power from one guard band above them.
 	restLevel := v.predictRestLevel(index)
 	floor := max(
-		restLevel-v.State.Ledger.Rows[index].Capacity/restMarginDivisor,
+		restLevel-v.getGuardMargin(index),
 		min((v.State.GetFloors(index).Total()+status.RestLevel)/2, restLevel),
 	)
-	switch {
-	case v.estimateCharge(index) >= floor:
+	switch charge := v.estimateCharge(index); {
+	case charge >= floor+status.MeasurementError, charge >= floor && status.Available.Max >= 0:
 		return 0
+	case charge >= floor: // It starts only a slow recharge, but continues a fast one.
+		return max(rated/lease.MaintenanceDivisor, -status.Power)
 	case status.Flags&wire.FlagRefilling == 0:
 		return rated
 	case limit.IsSet:

@@ -191,7 +191,7 @@ func (v *View) MeasureLimitExcess(index int) allowance.Powers {
 // IsRechargeLimited reports whether a site in contact is below its floor, and its allowance bounds its recharge.
 func (v *View) IsRechargeLimited(index units.SiteIndex) bool {
 	row, status, rated := v.State.Limits.FindRow(index), &v.Records[index].Status, v.State.Sites[index].RatedPower
-	if row == nil || status.RestLevel-status.Charge <= v.State.Ledger.Rows[index].Capacity/restMarginDivisor {
+	if row == nil || status.RestLevel-status.Charge <= v.getRestMargin(index) {
 		return false
 	}
 	allowed := row.Current.GetUsable(v.getCalendarTime())[allowance.Charge]

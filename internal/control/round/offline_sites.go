@@ -101,7 +101,7 @@ func (v *View) describeOfflineSite(index units.SiteIndex) offline.Site {
 	// A part takes no charge that an open raise will need, because no later floor may reach the site.
 	floor, charge := v.predictRestLevel(index), v.estimateCharge(index)
 	if target := v.State.Sites[index].RaiseTarget; target > row.ClientReserve {
-		floor = max(floor, v.computeRaisedFloor(index, target))
+		floor = max(floor, v.computeRaisedFloor(index, target)+v.GetErrorMargin(index))
 	}
 	site.Free, site.Room = max(charge-floor, 0), max(v.GetCapacity(index)-charge, 0)
 	return site

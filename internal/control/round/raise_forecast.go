@@ -24,10 +24,11 @@ func (v *View) ForecastRaise(raise *fleet.Raise) (forecast RaiseForecast) {
 			continue
 		}
 		forecast.RaisedCount++
-		if !record.IsKnown() || record.Status.Flags&wire.FlagChargeInvalid != 0 || record.Status.Charge >= target {
+		held := record.Status.Charge - record.Status.MeasurementError
+		if !record.IsKnown() || record.Status.Flags&wire.FlagChargeInvalid != 0 || held >= target {
 			continue
 		}
-		missing := row.Delivery.AddLoss(target - record.Status.Charge)
+		missing := row.Delivery.AddLoss(target - held)
 		hours := min(float64(missing)/float64(max(v.getMaxChargePower(site), 1)), fleet.ScheduleHorizon.Hours())
 		chargeTime := time.Duration(hours * float64(time.Hour))
 		forecast.LongestTime = max(forecast.LongestTime, chargeTime)

@@ -39,7 +39,7 @@ func (v *View) getRaiseTarget(raise *fleet.Raise, site units.SiteIndex) units.Wa
 	if row := &v.State.Ledger.Rows[site]; row.State == escrow.Retired || row.Service == escrow.OutOfService {
 		return 0
 	}
-	return raise.GetTarget(v.GetCapacity(site))
+	return min(raise.GetTarget(v.GetCapacity(site)), v.getMaxBase(site))
 }
 
 // computeRaisedFloor returns a site's total floor with the client reserve target, once any deferral has ended.
@@ -53,9 +53,9 @@ func (v *View) computeRaisedFloor(site units.SiteIndex, target units.WattHours) 
 func (v *View) ListChargeGoals(site units.SiteIndex) (goals []ChargeGoal) {
 	for raise := range v.State.Raises.ListActive(site) {
 		if target := v.getRaiseTarget(raise, site); target > v.State.Ledger.Rows[site].ClientReserve {
-			capacity := v.GetCapacity(site)
+			capacity, restLevel := v.GetCapacity(site), v.computeRaisedFloor(site, target)+v.GetErrorMargin(site)
 			goals = append(goals, ChargeGoal{
-				Charge: min(v.computeRaisedFloor(site, target)+capacity/raiseStepDivisor, capacity),
+				Charge: min(restLevel+capacity/raiseStepDivisor, capacity),
 				Start:  raise.ReadyBy.Time().Add(-fleet.RaiseLeadTime), End: raise.Until.Time(),
 			})
 		}

@@ -133,7 +133,7 @@ func (v *View) mustRecharge(index units.SiteIndex, floor units.WattHours) bool {
 	status := &v.Records[index].Status
 	canCharge := status.CanDeliver() && status.Flags&wire.FlagChargeInvalid == 0
 	return canCharge && v.State.Sites[index].GetStopKind() == lease.StopNone && status.Available.Max >= 0 &&
-		max(status.Charge, status.RestLevel) < floor
+		max(status.Charge, status.RestLevel) < floor+status.MeasurementError
 }
 
 // delayLargeIncreases moves the queued requests that would start large recharges to delayed, and starts their ramps.

@@ -76,7 +76,7 @@ func (l *leader) listShareMoves(view *View, request *fleet.Request) (moves []sha
 	for _, total := range l.projectRaisedFloors(request) {
 		site := total.Site
 		base := total.Value - l.State.GetFloors(site).Share
-		margin := 2*view.GetCapacity(site)/restMarginDivisor +
+		margin := 2*view.GetCapacity(site)/restMarginDivisor + view.GetErrorMargin(site) +
 			view.getRatedPower(site).For(lease.ReportInterval+shareMoveTimeout)
 		maxShare := max(view.Records[site].Status.Charge-base-margin, 0)
 		moves = append(moves, shareMove{site, base, maxShare, l.displacesShare(view, site, base)})

@@ -18,8 +18,6 @@ const (
 	// minOutageDuration is the time without any renewal that counts as an outage of the center or of all sites.
 	// After a shorter one, sites have half a lease left in which to return.
 	minOutageDuration = lease.Duration / 2
-	// restMarginDivisor is the ratio of capacity to the charge above a floor at which a site does not recharge (S2).
-	restMarginDivisor = 1000
 )
 
 // outageClock notes the outages in which no site was renewed. The start of a replica ends one.
@@ -102,7 +100,7 @@ func (v *View) computeDisplacedShare(site units.SiteIndex) units.WattHours {
 		status.Flags&wire.FlagChargeInvalid != 0 {
 		return 0
 	}
-	missing := offset + row.Confirmed + 2*row.Capacity/restMarginDivisor - status.Charge
+	missing := offset + row.Confirmed + 2*row.Capacity/restMarginDivisor + v.GetErrorMargin(site) - status.Charge
 	return row.Delivery.SubtractLoss(min(max(missing, 0), row.GetBase()-row.ActiveBase))
 }
 
@@ -167,7 +165,7 @@ func (v *View) predictChargedShare(index units.SiteIndex, duration time.Duration
 	row, delivery := &v.State.Ledger.Rows[index], v.State.GetDelivery(index)
 	offset := v.State.Ledger.Policy.Accounting.GetShareOffset(max(row.GetBase(), v.State.Sites[index].RaiseTarget))
 	charge := v.Records[index].Status.Charge + delivery.SubtractLoss(v.getMaxChargePower(index).For(duration))
-	return delivery.SubtractLoss(max(charge-offset, 0))
+	return delivery.SubtractLoss(max(charge-offset-v.GetErrorMargin(index), 0))
 }
 
 // describeShare returns a site for the allocator, which works in energy that reaches the grid (E8).
@@ -184,7 +182,7 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 		if yield == yieldClaimedCapacity {
 			target = v.getDueReserve(index)
 		}
-		row.ClientReserve = max(row.ClientReserve, min(target, escrow.GetUsableCapacity(row.Capacity)))
+		row.ClientReserve = max(row.ClientReserve, min(target, v.getMaxBase(index)))
 	}
 	accounting, delivery := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index)
 	computeShares := func(row *escrow.Row) (present, confirmable units.WattHours) {
@@ -272,7 +270,7 @@ func (v *View) computePresentShares(
 	}
 	restMargin := status.RestLevel - status.Held
 	if status.Power >= 0 { // A site that charges anyway may recharge to its floor.
-		restMargin = max(restMargin, row.Capacity/restMarginDivisor)
+		restMargin = max(restMargin, row.Capacity/restMarginDivisor+v.GetErrorMargin(index))
 	}
 	rampEnergy := max(max(status.Power, 0).For(rampTime), discharged)
 	offset := max(accounting.GetShareOffset(row.GetBase()), status.KeptShareOffset)

@@ -220,6 +220,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Int(c, 71, &status.KeptShareOffset)
 	codec.Uint(c, 72, &status.PowerUpdateSeconds)
 	codec.Int(c, 73, &status.ChargeDerating)
+	codec.Int(c, 74, &status.MeasurementError)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

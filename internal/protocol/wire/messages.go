@@ -171,6 +171,8 @@ type Status struct {
 	ChargeDerating units.Watts
 	// KeptShareOffset is the energy below the share in the enforced floors. It is zero without KeepsFloors.
 	KeptShareOffset units.WattHours
+	// MeasurementError bounds the error of Charge, apart from its rounding to 1 Wh. The guard band includes it.
+	MeasurementError units.WattHours
 }
 
 // Statement is what a site will do if it hears nothing more from the center (D3). Its origin is Status.SampledAt.

@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -21,7 +20,9 @@ func runInexactInverters(t *testing.T, script func(*simulation)) {
 		s.addSites(4)
 		s.runFor(10 * time.Second)
 		for _, h := range s.sites {
-			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity})
+			h.injectBatteryEvent(
+				siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity},
+			)
 		}
 		s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
 			Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}, ChurnMarginPercent: new(0.0),
@@ -40,7 +41,7 @@ func (s *simulation) isChangeAccepted(change fleet.Change) bool {
 	return submitted.result.Refusal == nil
 }
 
-func TestKnownIssueInexactInvertersHoldTheHighestAcceptedCommitment(t *testing.T) {
+func TestInexactInvertersHoldTheHighestAcceptedCommitment(t *testing.T) {
 	runInexactInverters(t, func(s *simulation) {
 		ledger := &s.findLeader().control.State.Ledger
 		commitment := ledger.ShareCapacity
@@ -48,33 +49,29 @@ func TestKnownIssueInexactInvertersHoldTheHighestAcceptedCommitment(t *testing.T
 			commitment -= ledger.ShareCapacity / 500
 		}
 		s.runFor(time.Minute)
-		expectedfailure.Run(t, "confirmed reserve", func(t require.TestingT) {
-			require.GreaterOrEqual(t, commitment, ledger.ShareCapacity*95/100, "accepted commitment")
-			require.GreaterOrEqual(t, ledger.Confirmed, commitment, "confirmed reserve")
-			for index, record := range s.findLeader().control.Contacts.Records {
-				require.GreaterOrEqual(t, record.Status.Charge, record.Status.RestLevel, "charge of site %d", index)
-			}
-		})
+		require.GreaterOrEqual(t, commitment, ledger.ShareCapacity*95/100, "accepted commitment")
+		require.GreaterOrEqual(t, ledger.Confirmed, commitment, "confirmed reserve")
+		for index, record := range s.findLeader().control.Contacts.Records {
+			require.GreaterOrEqual(t, record.Status.Charge, record.Status.RestLevel, "charge of site %d", index)
+		}
 	})
 }
 
-func TestKnownIssueRaiseToFullCapacityBecomesReadyOnInexactInverters(t *testing.T) {
+func TestRaiseToFullCapacityBecomesReadyOnInexactInverters(t *testing.T) {
 	runInexactInverters(t, func(s *simulation) {
 		now := s.findLeader().control.State.Calendar.Time
 		require.True(t, s.isChangeAccepted(fleet.Change{StartRaise: &fleet.RaiseRequest{
 			Reserve: fleet.Amount{Percent: 100}, ReadyBy: now.Add(time.Minute), Until: now.Add(time.Hour),
 		}}))
 		s.runFor(time.Minute)
-		expectedfailure.Run(t, "base is pending", func(t require.TestingT) {
-			for index, row := range s.findLeader().control.State.Ledger.Rows {
-				require.False(t, row.HasPendingBase(), "site %d: the base is pending", index)
-				require.Greater(t, row.ActiveBase, row.Capacity*98/100, "site %d", index)
-			}
-		})
+		for index, row := range s.findLeader().control.State.Ledger.Rows {
+			require.False(t, row.HasPendingBase(), "site %d: the base is pending", index)
+			require.Greater(t, row.ActiveBase, row.Capacity*98/100, "site %d", index)
+		}
 	})
 }
 
-func TestKnownIssueInexactInverterHoldsEachAcceptedClientReserve(t *testing.T) {
+func TestInexactInverterHoldsEachAcceptedClientReserve(t *testing.T) {
 	runInexactInverters(t, func(s *simulation) {
 		setReserve := func(percent float64) bool {
 			update := fleet.ReserveUpdate{Site: "site-0", ClientReserve: &fleet.Amount{Percent: percent}}
@@ -83,8 +80,6 @@ func TestKnownIssueInexactInverterHoldsEachAcceptedClientReserve(t *testing.T) {
 		require.True(t, setReserve(98.5))
 		require.False(t, s.findLeader().control.State.Ledger.Rows[0].HasPendingBase())
 		isAccepted := setReserve(98.95)
-		expectedfailure.Run(t, "within the guard band", func(t require.TestingT) {
-			require.False(t, isAccepted, "a reserve within the guard band is accepted")
-		})
+		require.False(t, isAccepted, "a reserve within the guard band is accepted")
 	})
 }

@@ -205,6 +205,7 @@ func (r *regulator) describeDevice(status *wire.Status) {
 	status.Faults, status.Capacity, status.RatedPower = r.getFaults(), r.capacity, r.nameplate.RatedPower
 	status.Derating = r.nameplate.RatedPower - r.getDeliverable().Max
 	status.ChargeDerating = max(r.nameplate.RatedPower+min(r.powerLimits.Min, 0), 0)
+	status.MeasurementError = max(r.nameplate.MeasurementError-levelTolerance, 0)
 	status.PowerUpdateSeconds = uint8(min(math.Ceil(r.nameplate.PowerUpdateInterval.Seconds()), math.MaxUint8))
 	status.SelfDischarge, status.InverterID = r.nameplate.SelfDischarge, r.nameplate.InverterID
 	status.IsRampless, status.RampPercent = r.nameplate.IsRampless, uint8(min(r.nameplate.RampPercent, math.MaxUint8))

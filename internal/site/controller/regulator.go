@@ -22,8 +22,6 @@ const (
 	guardBandDivisor = 4000
 	// levelTolerance is the distance from the rest level, or from full, within which the charge has reached it.
 	levelTolerance units.WattHours = 1
-	// maintenanceDivisor is the ratio of rated power to the power that replaces self-discharge.
-	maintenanceDivisor = 20
 
 	// holdMarginDelay is the time without a floor from which a site stores the self-discharge of its next downtime.
 	holdMarginDelay = lease.Duration
@@ -267,7 +265,7 @@ func (r *regulator) updateRecharge(target goal) {
 		// The center has no statement from a site that restarted without contact, so this power would miss its order.
 		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/minRechargeDivisor, 1)
 	case deficit > r.rechargeDeficit:
-		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/maintenanceDivisor)
+		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/lease.MaintenanceDivisor)
 	case deficit <= levelTolerance,
 		// A running recharge continues to the rest level, as the site has stated.
 		deficit <= r.deadband && r.getCommandedPower(r.sampledAt.Instant) >= 0:
