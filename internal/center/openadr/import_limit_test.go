@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -61,4 +62,18 @@ func TestImportLimitOfARegionWarnsThatItOmitsTheLoad(t *testing.T) {
 	f.setValue("a", importLimit, 0, "PT1H", 0.5, 1)
 	require.Equal(t, []string{"openadr-charge 0.5"}, f.listLimitsAfter(time.Minute))
 	require.Zero(t, f.getImportLimit())
+}
+
+func TestKnownIssueRefusalOfSettingsNamesEachLimitThatTheyWouldEnd(t *testing.T) {
+	f := startLimitedFixture(t)
+	f.setValue("b", importLimit, 0, "PT1H", 30, 1)
+	require.Len(t, f.listLimitsAfter(time.Minute), 2)
+	f.Settings.ProgramID = "other"
+	_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
+	require.Error(t, err)
+	reason, _, _ := strings.Cut(err.Error(), ";") // The console shows only this part.
+	expectedfailure.Run(t, "is in force", func(t require.TestingT) {
+		require.Contains(t, reason, "limit openadr-discharge is in force")
+		require.Contains(t, reason, "limit openadr-charge is in force")
+	})
 }

@@ -10,8 +10,10 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func TestImportBoundFollowsTheStepsOfItsLimitBesideTheTerms(t *testing.T) {
@@ -46,4 +48,25 @@ func TestImportBoundFollowsTheStepsOfItsLimitBesideTheTerms(t *testing.T) {
 	f.assertOutcome(fleet.Change{RemoveLimit: limit.Name}, "")
 	requireImportAfter(0, own)
 	require.Zero(t, f.State.Economics.ImportBound)
+}
+
+func TestKnownIssueMeteredImportAboveItsBoundIsAnExcessOfTheLimit(t *testing.T) {
+	const bound, load = 40 * units.Kilowatt, 100 * units.Kilowatt
+	f := newTestFleet(t)
+	powers := allowance.Powers{allowance.Discharge: allowance.Unlimited, allowance.Charge: bound}
+	f.assertOutcome(fleet.Change{SetLimit: &allowance.Limit{
+		Name: "utility", Scope: scopetree.Scope{SiteID: "site-1"}, BoundsImport: true, Base: powers, Default: powers,
+	}}, "")
+	measureExcess := func(load units.Watts, flags wire.Flags) units.Watts {
+		f.sites[1].status.Load, f.sites[1].status.Flags = load, flags
+		f.advanceTime(2 * time.Second)
+		return f.GetView(f.getTime()).MeasureLimitExcess(0)[allowance.Charge]
+	}
+	require.Zero(t, measureExcess(bound, 0), "at the bound")
+	require.Zero(t, measureExcess(load, wire.FlagIslanded), "in a blackout")
+	require.Zero(t, measureExcess(load, wire.FlagLoadUnknown), "without a meter")
+	excess := measureExcess(load, 0)
+	expectedfailure.Run(t, "excess", func(t require.TestingT) {
+		require.Equal(t, load-bound, excess, "excess")
+	})
 }
