@@ -95,7 +95,7 @@ type FileOptions struct {
 // ParsedLimit is the content of a LimitFile.
 type ParsedLimit struct {
 	Steps []LimitStep `json:"steps"`
-	Scope string      `json:"scope,omitempty" doc:"The region or group that the rows name. Check it against the limit's."`
+	Scope string      `json:"scope,omitempty" doc:"The region, group or site:ID that the rows name. Check it against the limit's."`
 	Notes []string    `json:"notes" doc:"What the reader found and assumed. Show them to the user."`
 }
 

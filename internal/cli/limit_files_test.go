@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/api/apitest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestLimitFileOfAnotherRegionIsRefused(t *testing.T) {
@@ -32,7 +31,7 @@ func TestLimitFileOfAnotherRegionIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLimitFileOfAnotherGroupOrSiteIsRefused(t *testing.T) {
+func TestLimitFileOfAnotherGroupOrSiteIsRefused(t *testing.T) {
 	startCluster(t)
 	for id, group := range map[string]string{"a": "north --group f7", "b": "north --group f8", "c": "south --group f8"} {
 		assertOutput(t, "sites add "+id+" --region "+group+" --capacity 600kWh --power 200kW "+
@@ -46,25 +45,23 @@ func TestKnownIssueLimitFileOfAnotherGroupOrSiteIsRefused(t *testing.T) {
 		_, err := runCommand(t, "limits set feeder "+path+" --default-discharge 5kW --dry-run --scope "+scope)
 		return err
 	}
-	expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
-		for _, test := range []struct{ columns, cells, scope, expectedError string }{
-			{"region,group", "north,f8", "north/f7", `names the scope "north/f8"`},
-			{"region,group", "north,f8", "north/f8", ""},
-			{"group,region", "north/f8,north", "site:b", ""},
-			{"region,group", "north,f9", "north/f7", `the group "north/f9", which does not exist`},
-			{"group", "f7", "north/f7", ""},
-			{"group", "f7", "north/f8", `names the scope "north/f7"`},
-			{"group", "f8", "north/f8", "add a column region"},
-			{"site_id", "b", "site:a", `names the scope "site:b"`},
-			{"site_id", "b", "north", `names the scope "site:b"`},
-			{"region,scope", "north,site:b", "site:b", ""},
-			{"site_id", "meter-1234", "site:a", ""},
-		} {
-			if err := setLimit(test.columns, test.cells, test.scope); test.expectedError == "" {
-				require.NoError(t, err, "%+v", test)
-			} else {
-				require.ErrorContains(t, err, test.expectedError, "%+v", test)
-			}
+	for _, test := range []struct{ columns, cells, scope, expectedError string }{
+		{"region,group", "north,f8", "north/f7", `names the scope "north/f8"`},
+		{"region,group", "north,f8", "north/f8", ""},
+		{"group,region", "north/f8,north", "site:b", ""},
+		{"region,group", "north,f9", "north/f7", `the group "north/f9", which does not exist`},
+		{"group", "f7", "north/f7", ""},
+		{"group", "f7", "north/f8", `names the scope "north/f7"`},
+		{"group", "f8", "north/f8", "add a column region"},
+		{"site_id", "b", "site:a", `names the scope "site:b"`},
+		{"site_id", "b", "north", `names the scope "site:b"`},
+		{"region,scope", "north,site:b", "site:b", ""},
+		{"site_id", "meter-1234", "site:a", ""},
+	} {
+		if err := setLimit(test.columns, test.cells, test.scope); test.expectedError == "" {
+			require.NoError(t, err, "%+v", test)
+		} else {
+			require.ErrorContains(t, err, test.expectedError, "%+v", test)
 		}
-	})
+	}
 }

@@ -108,7 +108,7 @@ func readLimitSteps(
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if siteID, isSite := strings.CutPrefix(scope, "site:"); isSite && parsed.Scope != "" {
+	if siteID, isSite := strings.CutPrefix(scope, "site:"); isSite && parsed.Scope != "" && parsed.Scope != scope {
 		site, err := api.GetSite(ctx, siteID)
 		if err != nil {
 			return nil, err

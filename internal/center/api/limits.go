@@ -242,7 +242,7 @@ func (s *Server) parseLimitFile(
 		parsed.Steps[0].Start.Format(time.RFC3339),
 		parsed.Steps[len(parsed.Steps)-1].End.Format(time.RFC3339),
 	))
-	scope, notes, err := s.resolveFileScopes(file.Scopes)
+	scope, notes, err := s.resolveLimitFileScope(&file)
 	parsed.Scope, parsed.Notes = scope, append(parsed.Notes, notes...)
 	return parsed, err
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -128,16 +129,22 @@ func checkMappedLimits(view *round.View, change *fleet.Change) error {
 	if change.FreesSites || change.SetOpenADR.URL == "" || !state.RefusesFreeingSites() {
 		return nil
 	}
+	var reasons []string
 	for _, limit := range state.Limits.Limits {
 		if limit.Actor != openadrstate.Actor {
 			continue
 		}
 		if omission := describeLimitOmission(view, &limit.Limit, change.SetOpenADR); omission != "" {
-			return newRefusal(client.CodeConflict, "limit %s is in force on %s, and %s; %s",
-				limit.Name, limit.Scope, omission, fleet.FreeSitesHint)
+			reasons = append(
+				reasons,
+				fmt.Sprintf("limit %s is in force on %s, and %s", limit.Name, limit.Scope, omission),
+			)
 		}
 	}
-	return nil
+	if len(reasons) == 0 {
+		return nil
+	}
+	return newRefusal(client.CodeConflict, "%s; %s", strings.Join(reasons, ". Also, "), fleet.FreeSitesHint)
 }
 
 // describeLimitOmission returns what next lacks to keep a limit of the OpenADR client, or "".

@@ -67,13 +67,7 @@ func (s *Server) parseScheduleFile(
 
 // resolveFileScopes returns the region or group that the cells scopes of a file name, or "", and a note for each other.
 func (s *Server) resolveFileScopes(scopes []string) (path string, notes []string, _ error) {
-	var regions []string
-	s.backend.ReadApplied(func(view *round.View) {
-		regions = slices.Clone(view.State.Regions)
-		for _, group := range view.State.Groups {
-			regions = append(regions, group.Path)
-		}
-	})
+	regions := s.listScopePaths()
 	for _, scope := range scopes {
 		switch region := matchRegion(regions, scope); {
 		case region == "" && strings.Contains(scope, "/") && matchRegion(regions, strings.Split(scope, "/")[0]) != "":
@@ -89,6 +83,17 @@ func (s *Server) resolveFileScopes(scopes []string) (path string, notes []string
 		}
 	}
 	return path, notes, nil
+}
+
+// listScopePaths returns the regions, and then the paths of the groups.
+func (s *Server) listScopePaths() (paths []string) {
+	s.backend.ReadApplied(func(view *round.View) {
+		paths = slices.Clone(view.State.Regions)
+		for _, group := range view.State.Groups {
+			paths = append(paths, group.Path)
+		}
+	})
+	return paths
 }
 
 // matchRegion returns the one of regions that equals scope, or else the first that differs only in case, or "".

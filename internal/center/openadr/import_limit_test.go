@@ -9,7 +9,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -64,7 +63,7 @@ func TestImportLimitOfARegionWarnsThatItOmitsTheLoad(t *testing.T) {
 	require.Zero(t, f.getImportLimit())
 }
 
-func TestKnownIssueRefusalOfSettingsNamesEachLimitThatTheyWouldEnd(t *testing.T) {
+func TestRefusalOfSettingsNamesEachLimitThatTheyWouldEnd(t *testing.T) {
 	f := startLimitedFixture(t)
 	f.setValue("b", importLimit, 0, "PT1H", 30, 1)
 	require.Len(t, f.listLimitsAfter(time.Minute), 2)
@@ -72,8 +71,6 @@ func TestKnownIssueRefusalOfSettingsNamesEachLimitThatTheyWouldEnd(t *testing.T)
 	_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
 	require.Error(t, err)
 	reason, _, _ := strings.Cut(err.Error(), ";") // The console shows only this part.
-	expectedfailure.Run(t, "is in force", func(t require.TestingT) {
-		require.Contains(t, reason, "limit openadr-discharge is in force")
-		require.Contains(t, reason, "limit openadr-charge is in force")
-	})
+	require.Contains(t, reason, "limit openadr-discharge is in force")
+	require.Contains(t, reason, "limit openadr-charge is in force")
 }

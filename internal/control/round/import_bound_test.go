@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -50,7 +49,7 @@ func TestImportBoundFollowsTheStepsOfItsLimitBesideTheTerms(t *testing.T) {
 	require.Zero(t, f.State.Economics.ImportBound)
 }
 
-func TestKnownIssueMeteredImportAboveItsBoundIsAnExcessOfTheLimit(t *testing.T) {
+func TestMeteredImportAboveItsBoundIsAnExcessOfTheLimit(t *testing.T) {
 	const bound, load = 40 * units.Kilowatt, 100 * units.Kilowatt
 	f := newTestFleet(t)
 	powers := allowance.Powers{allowance.Discharge: allowance.Unlimited, allowance.Charge: bound}
@@ -66,7 +65,5 @@ func TestKnownIssueMeteredImportAboveItsBoundIsAnExcessOfTheLimit(t *testing.T) 
 	require.Zero(t, measureExcess(load, wire.FlagIslanded), "in a blackout")
 	require.Zero(t, measureExcess(load, wire.FlagLoadUnknown), "without a meter")
 	excess := measureExcess(load, 0)
-	expectedfailure.Run(t, "excess", func(t require.TestingT) {
-		require.Equal(t, load-bound, excess, "excess")
-	})
+	require.Equal(t, load-bound, excess, "excess")
 }

@@ -176,16 +176,29 @@ func (v *View) CountUnmeasuredSites(index int) (siteCount int, lastContact time.
 	return siteCount, lastContact
 }
 
-// MeasureLimitExcess returns the amount by which MeasureLimitedPower exceeds the limit at index, unless that counts as
-// rest for the limit's sites.
+// MeasureLimitExcess returns the amount by which MeasureLimitedPower, or an import that it bounds, exceeds the limit at
+// index, unless that counts as rest for the limit's sites.
 func (v *View) MeasureLimitExcess(index int) allowance.Powers {
 	book := &v.State.Limits
 	excess := allowance.ConvertRange(lease.PowerRange{}.Extend(v.MeasureLimitedPower(index))).
 		Subtract(book.Limits[index].GetPower(v.getCalendarTime()))
+	if bound := &v.State.Economics.ImportBound; bound.LimitName == book.Limits[index].Name {
+		importLimit := book.Limits[index].GetPower(v.getCalendarTime())[allowance.Charge]
+		excess[allowance.Charge] = max(excess[allowance.Charge], v.measureImport(bound.Site)-importLimit)
+	}
 	if lease.IsAtRest(max(excess[allowance.Discharge], excess[allowance.Charge]), book.GetRatedPower(index)) {
 		return allowance.Powers{}
 	}
 	return excess
+}
+
+// measureImport returns the metered import of a site, or zero without a present reading of its meter.
+func (v *View) measureImport(site units.SiteIndex) units.Watts {
+	record := &v.Records[site]
+	if !record.IsReachable(v.Now) || record.Status.Flags&(wire.FlagLoadUnknown|wire.FlagIslanded) != 0 {
+		return 0
+	}
+	return max(record.Status.Load-record.Status.Power, 0)
 }
 
 // IsRechargeLimited reports whether a site in contact is below its floor, and its allowance bounds its recharge.

@@ -49,6 +49,8 @@ type Limits struct {
 	Rows [2][]Sale
 	// Scopes is that of a Schedule.
 	Scopes []string
+	// Group is the one of Scopes that a column "group" holds, or "".
+	Group string
 	// Notes state what the reader assumed. Show them to the user.
 	Notes []string
 }
@@ -74,6 +76,7 @@ func ReadLimits(input io.Reader, options LimitOptions) (limits Limits, _ error) 
 		return limits, err
 	}
 	limits.Scopes, limits.Notes = listScopes(data, limitScopeColumnPattern), columns.notes
+	limits.Group = cmp.Or(listScopes(data, `^group$`)...)
 	for direction, column := range valueColumns {
 		if column < 0 {
 			limits.Notes = append(limits.Notes, "the file has no "+limitDirections[direction].name+" limit")

@@ -41,7 +41,7 @@ async function readScopePath(scope) {
 async function proposeLimit(fields, file, limits) {
   /** @type {{steps?: LimitStep[], scope?: string, notes: string[]}} */
   const { steps, scope, notes } = file ? await parseFile("/v1/limit-files", fields, file, COLUMN_LABELS) : { notes: [] };
-  if (scope && !`${await readScopePath(fields.scope)}/`.startsWith(`${scope}/`)) {
+  if (scope && scope !== fields.scope && !`${await readScopePath(fields.scope)}/`.startsWith(`${scope}/`)) {
     throw new FieldError(`The file names the scope ${scope}. Select that scope, or remove that column.`);
   }
   const body = {
