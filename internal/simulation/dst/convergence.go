@@ -192,6 +192,7 @@ func (s *simulation) sumReserve(state *fleet.State) reserveSums {
 				row.ClientReserve = max(row.ClientReserve, state.Sites[index].RaiseTarget)
 			}
 			held := row.Delivery.ComputeReserve(units.WattHours(h.computeHeldShare()))
+			row.Capacity -= 2 * h.statedError // A share must leave room for the rest level.
 			limit := row.Delivery.ComputeReserve(row.GetShareLimit(state.Ledger.Policy.Accounting))
 			sums.held, sums.limit = sums.held+held, sums.limit+limit
 			sums.regionHeld[row.Region] += held

@@ -280,7 +280,7 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 		if ledger := &o.sim.reserve.published; o.isRegistered() && ledger.ActiveAccounting == lease.Stacked {
 			limit, duration := ledger.Rows[o.index].GetShareLimit(lease.Stacked), o.center.getCallDuration()
 			state.ShareWh = o.computeDeliverable(float64(o.reachedShare), duration)
-			state.ShareLimitWh = o.computeDeliverable(float64(limit), duration)
+			state.ShareLimitWh = o.computeDeliverable(float64(limit-2*o.statedError), duration)
 		}
 	}
 	if limit := o.getExportLimit(); limit.IsSet {
