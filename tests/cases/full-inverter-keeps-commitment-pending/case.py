@@ -26,12 +26,12 @@ def check_case(binary_directory: Path, is_control: bool) -> str:
         start_s = time.time()
         cluster.run_setup_command("settings", "set", "--contingency", "none", "--churn-margin", "0")
         cluster.run_setup_command("commitment", "set", commitment)
-        time.sleep(200)
+        time.sleep(300)  # The second site needs about 240 s at rated power for its share.
         print_power_changes(sites, start_s)
         cluster.run_command("sites", "list")
         cluster.run_command("alarms")
         if "kWh, pending" in cluster.run_command("status").output:
-            raise WrongResultError(f"expected the commitment of {commitment} to be enforced after 200 s, actual pending")
+            raise WrongResultError(f"expected the commitment of {commitment} to be enforced after 300 s, actual pending")
         return "the commitment is enforced"
 
 
