@@ -10,7 +10,7 @@ import (
 
 // syntheticActions are those whose effects the sums of synthetic sites can show.
 var syntheticActions = []Action{
-	IsolateSites, KillReplica, PauseReplica, IsolateReplica, Order, SetClientReserve, Rebalance, Stop,
+	IsolateSites, KillReplica, PauseReplica, IsolateReplica, Order, SetClientReserve, Rebalance, Stop, Limit,
 }
 
 // validateSynthetic returns an error that names each field that synthetic sites do not support.

@@ -17,6 +17,8 @@ import (
 type SyntheticReport struct {
 	// Lag is the delay with which the gateways ran their sites' timers and messages under load. It adds to each latency.
 	Lag Latency `json:"lag_ms"`
+	// EnforcementMS is the longest time from the request for a limit until it was enforced, or until the run's end.
+	EnforcementMS float64 `json:"enforcement_ms,omitempty"`
 }
 
 // cohortChange is a history.CohortChange with its time.
@@ -70,7 +72,7 @@ type syntheticAnalysis struct {
 func (c *Checker) checkSynthetic() (*Report, error) {
 	a := &syntheticAnalysis{changes: c.cohortChanges, allRequests: c.requests}
 	c.requests = slices.DeleteFunc(slices.Clone(c.requests), func(r request) bool {
-		return r.Reserve != nil || r.Read != nil && r.Read.Kind != history.ReadFleet
+		return r.Reserve != nil || r.Limit != nil || r.Read != nil && r.Read.Kind != history.ReadFleet
 	})
 	var err error
 	if a.analysis, err = newAnalysis(c); err == nil {
@@ -79,6 +81,7 @@ func (c *Checker) checkSynthetic() (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.report.Synthetic = &SyntheticReport{}
 	a.addFailures(c.failures)
 	for _, checked := range a.cohorts {
 		a.checkCohort(checked)
@@ -86,6 +89,7 @@ func (c *Checker) checkSynthetic() (*Report, error) {
 	a.checkHeldShares()
 	a.checkOutcomes()
 	a.checkCohortStops()
+	a.checkLimitTimes()
 	fleet := a.buildCohortFleet()
 	a.measureLatencies(fleet)
 	a.measureReplies()
@@ -211,6 +215,23 @@ func (a *syntheticAnalysis) checkOutcomes() {
 	}))
 }
 
+// checkLimitTimes checks that each limit is enforced in time. The sums do not show whether it then holds.
+func (a *syntheticAnalysis) checkLimitTimes() {
+	for _, r := range a.allRequests {
+		if r.Limit == nil || r.Outcome != history.Saved {
+			continue
+		}
+		enforcedAt, due := cmp.Or(r.Limit.EnforcedAt, a.run.End), interval{r.SentAt, r.repliedAt.Add(limitTimeout)}
+		worstMS := &a.report.Synthetic.EnforcementMS
+		*worstMS = max(*worstMS, convertToMilliseconds(enforcedAt.Sub(r.SentAt)))
+		isSilent := func(c *cohort) bool { return c.silences.overlaps(due.extendBack(recoveryTime)) }
+		if !a.disruptions.overlaps(due.extendBack(recoveryTime)) && !slices.ContainsFunc(a.cohorts, isSilent) &&
+			a.countCheck(Limit, enforcedAt > due.end) {
+			a.addViolation(Limit, due.end, "limit %s is not enforced within %s", r.Limit.Name, limitTimeout)
+		}
+	}
+}
+
 // buildCohortFleet is buildFleet with one site for each cohort.
 func (a *syntheticAnalysis) buildCohortFleet() *tracking.Fleet {
 	fleet := a.buildFleet()
@@ -259,7 +280,7 @@ func (a *syntheticAnalysis) measureReplies() {
 	}
 }
 
-// measureLag sets Report.Synthetic, and gives checker the stalls of each gateway's sites.
+// measureLag sets SyntheticReport.Lag, and gives checker the stalls of each gateway's sites.
 func (a *syntheticAnalysis) measureLag(checker *Checker) {
 	var lags samples
 	for _, change := range a.changes {
@@ -272,5 +293,5 @@ func (a *syntheticAnalysis) measureLag(checker *Checker) {
 			gateway.stalls = append(gateway.stalls, sample)
 		}
 	}
-	a.report.Synthetic = &SyntheticReport{Lag: lags.group().summarize(interval{a.run.Start, a.run.End})}
+	a.report.Synthetic.Lag = lags.group().summarize(interval{a.run.Start, a.run.End})
 }
