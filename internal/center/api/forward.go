@@ -59,9 +59,21 @@ func (s *Server) routeToLeader(request *http.Request, body []byte) (response []b
 		case <-changed:
 		case <-time.After(resendInterval):
 		case <-ctx.Done():
-			return nil, failure
+			return nil, s.convertLastFailure(failure)
 		}
 	}
+}
+
+// convertLastFailure takes the CodeNoQuorum of the last attempt before a request's deadline. Beside a quorum, that
+// attempt has only lost its connection or its leader, and the request has timed out.
+func (s *Server) convertLastFailure(last *client.Error) *client.Error {
+	if status, _ := s.backend.WatchStatus(); !status.HasQuorum {
+		return last
+	}
+	failure := newRefusal(client.CodeTimeout,
+		"the request did not finish before its timeout; its last attempt failed: %s", last.Reason)
+	failure.Outcome = last.Outcome
+	return failure
 }
 
 // bufferedResponse holds a local response until routeToLeader has decided not to repeat the request.

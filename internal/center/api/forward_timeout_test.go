@@ -11,7 +11,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
@@ -23,7 +22,7 @@ func (leaderBackend) WatchStatus() (replica.Status, <-chan struct{}) {
 }
 
 // An attempt is canceled when the node that forwards it gives up, or when its connection ends.
-func TestKnownIssueRequestThatTimesOutBesideAQuorumIsNotRefusedAsNoQuorum(t *testing.T) {
+func TestRequestThatTimesOutBesideAQuorumIsNotRefusedAsNoQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := &Server{backend: leaderBackend{}, operations: http.NewServeMux()}
 		server.members.Store(&[]replica.Member{{ID: 1}})
@@ -34,11 +33,9 @@ func TestKnownIssueRequestThatTimesOutBesideAQuorumIsNotRefusedAsNoQuorum(t *tes
 		defer cancel()
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, clientReservesPath, nil)
 		_, failure := server.routeToLeader(request, nil)
-		expectedfailure.Run(t, "code", func(t require.TestingT) {
-			require.Equal(t, client.CodeTimeout, failure.Code, "code")
-			require.Equal(t, http.StatusGatewayTimeout, failure.Status)
-			require.Equal(t, client.OutcomeUnknown, failure.Outcome)
-			require.Contains(t, failure.Reason, context.Canceled.Error())
-		})
+		require.Equal(t, client.CodeTimeout, failure.Code)
+		require.Equal(t, http.StatusGatewayTimeout, failure.Status)
+		require.Equal(t, client.OutcomeUnknown, failure.Outcome)
+		require.Contains(t, failure.Reason, context.Canceled.Error())
 	})
 }
