@@ -52,6 +52,11 @@ func (s *cohortScript) deliverOrder(seconds, delay float64, power, step units.Wa
 	s.changeTotals(seconds+delay, 0, history.CohortTotals{Power: step})
 }
 
+func (s *cohortScript) enforceLimit(seconds, delay float64) {
+	limit := &history.Limit{Name: "fleet", Sites: []string{"north-1"}, EnforcedAt: getInstant(seconds + delay)}
+	s.addRequest(seconds, history.Request{Outcome: history.Saved, Limit: limit})
+}
+
 func (s *cohortScript) refuseInSplit(seconds float64) {
 	s.addRequest(seconds, history.Request{
 		Outcome: history.Refused, Reason: "the fleet is split", Reserve: &history.ReserveChange{Site: "north-1"},
@@ -90,9 +95,12 @@ func TestSumsOfSyntheticSitesShowEachViolation(t *testing.T) {
 			func(s *cohortScript) { s.changeTotals(25, 1, history.CohortTotals{LeasedCount: -1}) },
 			map[Promise]int{Convergence: 1},
 		},
-		"split in a cut":     {func(s *cohortScript) { s.refuseInSplit(20) }, map[Promise]int{}},
-		"split before a cut": {func(s *cohortScript) { s.refuseInSplit(9) }, map[Promise]int{Refusal: 1}},
-		"split after a cut":  {func(s *cohortScript) { s.refuseInSplit(41) }, map[Promise]int{Refusal: 1}},
+		"split in a cut":      {func(s *cohortScript) { s.refuseInSplit(20) }, map[Promise]int{}},
+		"split before a cut":  {func(s *cohortScript) { s.refuseInSplit(9) }, map[Promise]int{Refusal: 1}},
+		"split after a cut":   {func(s *cohortScript) { s.refuseInSplit(41) }, map[Promise]int{Refusal: 1}},
+		"prompt limit":        {func(s *cohortScript) { s.enforceLimit(42, 9) }, map[Promise]int{}},
+		"late limit":          {func(s *cohortScript) { s.enforceLimit(42, 11) }, map[Promise]int{Limit: 1}},
+		"late limit in a cut": {func(s *cohortScript) { s.enforceLimit(15, 20) }, map[Promise]int{}},
 		"late order": {
 			func(s *cohortScript) { s.deliverOrder(45, 3.5, megawatt, megawatt) }, map[Promise]int{Tracking: 1},
 		},
