@@ -19,6 +19,8 @@ const (
 	limitUseFraction = 0.95
 	// limitStepMargin is the time around a step's boundary in which the stricter step may apply.
 	limitStepMargin = 20 * time.Second
+	// fallbackRampTime is the time in which an inverter reaches the power of its fallback.
+	fallbackRampTime = 2 * time.Second
 )
 
 // limit is a request for a limit that may be saved.
@@ -142,8 +144,9 @@ type powerSums struct {
 	discharge, charge units.Watts
 }
 
-// sumPowers returns the sums in window. They omit the replacement of self-discharge (G3).
-func (l *limit) sumPowers(window interval) []powerSums {
+// sumPowers returns the sums in window of the segments that isIncluded accepts. It must omit the replacement of
+// self-discharge (G3).
+func (l *limit) sumPowers(window interval, isIncluded func(*site, *segment) bool) []powerSums {
 	sums := []powerSums{{time: window.start}}
 	if window.contains(interval{l.Limit.ChangesAt, l.Limit.ChangesAt}) {
 		sums = append(sums, powerSums{time: l.Limit.ChangesAt})
@@ -152,7 +155,7 @@ func (l *limit) sumPowers(window interval) []powerSums {
 		var previous units.Watts
 		for index := s.battery.findIndex(window.start); index < len(s.battery) && s.battery[index].start < window.end; index++ {
 			var power units.Watts
-			if part := &s.battery[index]; s.isRunning(part) {
+			if part := &s.battery[index]; isIncluded(s, part) {
 				power = part.getGridPower()
 			}
 			sums = append(sums, powerSums{
@@ -181,7 +184,7 @@ func (l *limit) sumPowers(window interval) []powerSums {
 func (a *analysis) isLimitDisturbed(l *limit, window interval) bool {
 	return a.disruptions.overlaps(window.extendBack(recoveryTime)) || slices.ContainsFunc(l.sites, func(s *site) bool {
 		return s.isDisturbed(window.extendBack(recoveryTime), nil) || s.battery.hasInjectedEvent(window) ||
-			s.mayBeDecommissioned() || s.mayBeDrained(window)
+			s.decommissionedAt <= window.end || s.mayBeDrained(window)
 	})
 }
 
@@ -201,7 +204,8 @@ func (a *analysis) checkLimits() {
 		if window.start >= window.end {
 			continue
 		}
-		sums := l.sumPowers(window)
+		a.checkLimitDefault(l, window)
+		sums := l.sumPowers(window, (*site).isRunning)
 		index := slices.IndexFunc(
 			sums,
 			func(sum powerSums) bool { return max(sum.discharge, sum.charge) > l.getBound(sum.time) },
@@ -222,6 +226,20 @@ func (a *analysis) checkLimits() {
 	}
 	if slices.Sort(delays); len(delays) > 0 {
 		a.report.LimitUse = new(summarizeDurations(delays))
+	}
+}
+
+// checkLimitDefault checks the sums of the commands that the sites have started in fallback.
+func (a *analysis) checkLimitDefault(l *limit, window interval) {
+	sums := l.sumPowers(window, func(s *site, part *segment) bool {
+		return s.isRunning(part) && s.findState(part.start).mode == modeFallback &&
+			s.findState(part.start.Add(-fallbackRampTime)).mode == modeFallback
+	})
+	index := slices.IndexFunc(sums, func(sum powerSums) bool { return max(sum.discharge, sum.charge) > l.Limit.Default })
+	if a.countCheck(Limit, index >= 0) {
+		a.addViolation(Limit, sums[index].time,
+			"the sites of limit %s without a lease discharge %d W and charge %d W, expected at most its default of %d W",
+			l.Limit.Name, sums[index].discharge, sums[index].charge, l.Limit.Default)
 	}
 }
 

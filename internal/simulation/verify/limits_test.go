@@ -2,6 +2,7 @@ package verify
 
 import (
 	"testing"
+	"time"
 
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
@@ -37,5 +38,20 @@ func TestLimits(t *testing.T) {
 		{"runs after the removal", "", runUnderLimit(enforced, 9_000, remove)},
 		{"stays pending", "limit: is not enforced within", runUnderLimit(history.Limit{}, 0, nil)},
 		{"uses too little", "limit: use less than", runUnderLimit(enforced, 4_700, order)},
+	})
+}
+
+func TestSitesWithoutALeaseKeepTheDefaultOfALimit(t *testing.T) {
+	runOffline := func(defaultPower units.Watts) func(*scriptedFleet, *scriptedSite) {
+		return func(f *scriptedFleet, s *scriptedSite) {
+			f.sendRequest(history.Saved, history.Request{Limit: &history.Limit{
+				Name: "feeder", Sites: []string{s.id}, Power: 200_000, Default: defaultPower, EnforcedAt: getInstant(1),
+			}})
+			scriptOfflineSale(history.OfflineTimetable{End: 59 * time.Second, MaxPower: 100_000}, 100_000, 62)(f, s)
+		}
+	}
+	runCases(t, []historyCase{
+		{"within the default", "", runOffline(101_000)},
+		{"above the default", "limit: expected at most its default of 99000 W", runOffline(99_000)},
 	})
 }
