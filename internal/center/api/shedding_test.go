@@ -32,8 +32,8 @@ func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
 				request := httptest.NewRequest(test.method, test.path, nil)
 				if failure := shedder.admitRequest(request); failure != nil {
 					writeError(writer, failure)
-				} else if request.Header.Get(headerShed) != "" { // As the leader does for a lowering.
-					writeError(writer, newShedRefusal())
+				} else if test.path == clientReservesPath && request.Header.Get(headerShed) != "" {
+					writeError(writer, newShedRefusal()) // As the leader does for a lowering.
 				} else {
 					servedCount.Add(1)
 				}

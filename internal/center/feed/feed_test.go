@@ -293,6 +293,9 @@ func TestGatewaysSpreadOverTheAvailableFollowers(t *testing.T) {
 	for _, gateway := range c.gateways {
 		require.EqualValues(t, 2, gateway.backup.voter, "the leader is the backup")
 	}
+	for index, expected := range []int{6, 12, 6} {
+		require.Len(t, c.voters[index].streams, expected, "streams of voter %d", index+1)
+	}
 
 	c.voters[0].SetStatus(replica.Status{})
 	c.exchangeMessages()
