@@ -356,7 +356,8 @@ func (f *Fleet) boundLaterChanges(scope *Scope, silentSince units.Instant, query
 		state := site.GetState(query.time)
 		sum.High += state.ShavedLoadRise
 		if state.SilentSince == 0 {
-			sum = sum.add(newPoint(0).include(state.Power - site.GetState(silentSince-1).Power))
+			change := newPoint(0).include(state.Power - site.GetState(silentSince-1).Power)
+			sum = sum.add(change.include(measureRenewedRecharge(site, Interval{silentSince, query.time})))
 		} else if held := f.computeSiteLimits(site, query.time, query.age).reachable; held.Low == held.High {
 			before := site.GetState(state.SilentSince - 1)
 			change := newPoint(0).include(held.Low - before.Power).include(held.Low - state.Setpoint)
@@ -368,6 +369,19 @@ func (f *Fleet) boundLaterChanges(scope *Scope, silentSince units.Instant, query
 		}
 	}
 	return sum
+}
+
+// measureRenewedRecharge returns the power of the site's recharge at the end of window, if an earlier one at its start
+// has ended in between. A timetable then ends its offset with the first, and cannot know of the second.
+func measureRenewedRecharge(site Site, window Interval) units.Watts {
+	if last := site.GetState(window.End); last.MustCharge && site.GetState(window.Start-1).MustCharge {
+		for t := window.Start; t < window.End; t = t.Add(time.Second) {
+			if !site.GetState(t).MustCharge {
+				return last.Power
+			}
+		}
+	}
+	return 0
 }
 
 // measureStepInDoubt returns the size of the site's steps in the last round trip before silentSince. Whether their

@@ -176,3 +176,26 @@ func TestCallThatRunsOnSuspendsARegionsChargingOnlyDownToItsRecharge(t *testing.
 			"with %d W at the other site", otherPower)
 	}
 }
+
+// A site in contact recharges with 2,000 W, which the silent one offsets until 6 s.
+func TestSilentSiteNeedNotOffsetARechargeThatStartsAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		pauses      bool
+		laterPower  units.Watts
+		isViolation bool
+	}{
+		"the recharge ends at 6 s, and starts again": {true, 3000, false},
+		"it goes on":                   {false, 3000, true},
+		"the order lacks more besides": {true, 1000, true},
+	} {
+		recharging := func(seconds float64, state *SiteState) {
+			if !test.pauses || seconds < 6 || seconds >= 8 {
+				state.Power, state.MustCharge = -2000, true
+			}
+			state.Range.High = 0
+		}
+		silent := holdPower(5000, 6, test.laterPower).cutFrom(3)
+		result := newScriptedFleet([]Claim{newOrder(1, 3000)}, silent, recharging).Evaluate()
+		assert.Equal(t, test.isViolation, len(result.Violations) > 0, name)
+	}
+}
