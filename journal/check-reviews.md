@@ -217,13 +217,45 @@ By a second reader (a model), who wrote none of them.
 No request may be refused as unknown or for the upgrade, which replaces the check that version 6's features are refused. Three excuses for a6bdb883 are gone. One run of each load from aedc7887 passed.
 The same reader made this change, so it has had no review.
 
+## Changes from `d5ba740b` to `8c6a65f9`
+
+By a second reader (a model), who wrote none of them. It compared every removed assertion of that range with its replacement.
+
+| Change | Verdict |
+| --- | --- |
+| `carriesOuterSale` | Sound. It permits only the power between a scope's reach and that plus what the untargeted sites lack, and only if the scope has no sale. Several scopes may each claim that lack, but the outer scope's check bounds their sum. Its test has five wrong behaviors. |
+| `addUncreditedCancellation` | Stricter for a scope that cannot run. Under a limit that leaves any power it demands the full credit, which is a known issue of the product, so it could not find that one. |
+| `markUnneededExcuses` | Sound. An empty excuse counts against the scope, so skipping one cannot hide a violation. The checks of sales and awards read excuses only in the scopes that it leaves out. |
+| `isCharging` without the awards | Sound by reading. A purchase that it newly counts as displaced needs an alarm. |
+| `TestOverloadShedsOnlyReadsAndReserveChanges` | Too loose. It counted any marked request as refused, so a read that left the shedder with the mark passed, although the leader would serve it. **Tightened:** only a change of reserves counts. |
+| `TestGatewaysSpreadOverTheAvailableFollowers` | Too loose. It read only the gateways' own choice, so a stream that a voter kept for a gateway that had left passed. **Tightened:** it counts each voter's streams again. |
+| `TestLaggingVoterCannotReadmitRevokedKey` | Sound. Its assertions are unchanged, and `TestLaggingBackupCannotReadmitRevokedKey` has them for the other voter. |
+| `TestValueOfARestartedSequenceIsAnsweredAsSuperseded` | Sound. The value is neither applied nor refused, but its answer must say so, and the earlier power must stay. |
+| The tests of suspended sessions | The behavior changed on purpose. A session without a Receipt must now stay open and its site must go on searching. |
+| `TestOppositeSchedulesCancelEachOtherOnlyIfTheirScopeCanRun` | Looser by intent for a partly stopped scope. The former expectation stayed as an expected failure. |
+| The other expected failures that became regular tests | Each keeps its assertion, or has a stricter one. |
+
+## Gaps of `aedc7887` that are closed
+
+[The checks of the profile `mixed`](mixed-profile.md) run in the other profiles too, and these were tightened with them.
+
+| What passed | Now |
+| --- | --- |
+| Any power toward an infeasible target, too small an allowance, and an error that paused for 100 ms every 3 s | `CheckRanks` fails each, in all profiles but `hour` and `day`. It also bounds the power of a sale that a disruption excuses. |
+| Any power in the seeds in which sites move between groups, until the faults had ended | They are tracked like the others. |
+| Any settlement of a sale after a run's first fault | Only a fault within the sale's own time skips it. `CheckCredits` bounds it by its own batteries, except within a lease of a fault. |
+| A curtailment of all lower trades, if the award lacked any power | Beside a single award it may not exceed that lack, and 10% of the reach. |
+| In `verify`, any sum of the sites without a lease | It must fit the limit's default. |
+| In `verify`, a limit that was never enforced, if one of its sites was retired later | Only an earlier retirement excuses it. |
+
+The excuses `commitment` and `call_behind` are unchanged. Each ends once the missing energy is supplied, which this entry's standard accepts, and neither bounds the power.
+
 ## Limits that remain
 
-- An award's stated base is taken as given. A needed curtailment may take all of the lower trades, and one before the award's start is not judged.
+- An award's stated base is taken as given. A curtailment for energy, or beside several awards, may take all of the lower trades, and one before the award's start is not judged.
 - After the request of any call, no later miss of an award is a violation, unless tracking finds it or no alarm names it.
-- The simulation takes the reserve that can pass a limit from the center's ledger, and a site's range from its allowance. Too small an allowance
-  fails only after the faults, or in `verify` under an order beyond the fleet's power.
-- In the seeds in which sites move between groups, power is compared with the targets only after the faults.
+- The simulation takes the reserve that can pass a limit from the center's ledger, except in `mixed`, which calls it. An allowance is not judged
+  under a limit that has a silent site. `verify` judges allowances only under an order beyond the fleet's power, and does not run `CheckRanks`.
 - The recharge of a sale may charge against an order. The first form of D1 did not allow that, and
   `TestOrdersAndSignalsYieldToTheRechargeOfASale` is its counterexample. The check grants the center a margin of 10% on the
   sale, and counts on only half of the sites' power for a recharge.

@@ -52,6 +52,10 @@ func (o *saleObserver) injectFault(fault func(*simulation)) {
 	o.faults = append(o.faults, tracking.Interval{Start: o.sim.now, End: o.sim.latestFaultEnd})
 }
 
+func (o *saleObserver) hasFault(window tracking.Interval) bool {
+	return tracking.Disruptions{Faults: o.faults}.Affects(window)
+}
+
 // listDisruptions returns the faults and the saved changes.
 func (o *saleObserver) listDisruptions() tracking.Disruptions {
 	disruptions := tracking.Disruptions{Faults: o.faults}
@@ -88,9 +92,9 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 // checkSettlement settles the center's record of the trades against the batteries' true energy. Each watt-hour under a
 // trade must go to exactly one, and a sale that was delivered must get its energy.
 func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fleet, sales []tracking.SaleOutcome) {
-	settledWh, slackWh := o.settleSales(r, tracked)
+	settledWh, slackWh, credits := o.settleSales(r, tracked)
 	for _, sale := range sales {
-		if sale.DisplacedWh > 0 || len(o.faults) > 0 && o.faults[0].Start < sale.End {
+		if sale.DisplacedWh > 0 || o.hasFault(sale.Interval) {
 			continue
 		}
 		o.sim.counts["sale settled"]++
@@ -98,13 +102,19 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 			reportViolation("settlement", "%v", err)
 		}
 	}
+	for _, path := range slices.Sorted(maps.Keys(credits)) {
+		if err := tracked.CheckCredits(path, credits[path]); err != nil {
+			reportViolation("credit", "%v", err)
+		}
+	}
 }
 
-// settleSales returns each schedule's energy by ID, and what it can gain or lose by the fleet's error.
+// settleSales returns each schedule's energy by ID, and what it can gain or lose by the fleet's error. credits holds
+// those of each scope, in the periods that no fault has affected.
 func (o *saleObserver) settleSales(
 	r *trackingRecorder,
 	tracked *tracking.Fleet,
-) (settledWh, slackWh map[uint64]float64) {
+) (settledWh, slackWh map[uint64]float64, credits map[string][]tracking.Credit) {
 	leader := o.sim.findLeader()
 	now := fleet.UnixMilli(leader.control.GetPresentView().Time.UnixMilli())
 	inputs := settlement.CopyInputs(leader.control.State, now)
@@ -127,7 +137,7 @@ func (o *saleObserver) settleSales(
 		regions = append(regions, r.buildScope(leader.control.State.GetScopePath(zones.GetScope(zone))))
 	}
 	settledWh, slackWh = map[uint64]float64{}, map[uint64]float64{}
-	credits := map[string][]tracking.Credit{}
+	credits = map[string][]tracking.Credit{}
 	for index := 1; index < len(times); index++ {
 		period := settlement.Period{Start: times[index-1], End: times[index]}
 		window := tracking.Interval{
@@ -153,15 +163,12 @@ func (o *saleObserver) settleSales(
 			}
 		}
 		for region, energyWh := range creditedWh {
-			credits[region] = append(credits[region], tracking.Credit{Interval: window, EnergyWh: energyWh})
+			if !o.hasFault(tracking.Interval{Start: window.Start.Add(-leaseDuration), End: window.End}) {
+				credits[region] = append(credits[region], tracking.Credit{Interval: window, EnergyWh: energyWh})
+			}
 		}
 	}
-	for _, region := range slices.Sorted(maps.Keys(credits)) {
-		if err := tracked.CheckCredits(region, credits[region]); err != nil && o.sim.profile.IsMixed {
-			reportViolation("credit", "%v", err)
-		}
-	}
-	return settledWh, slackWh
+	return settledWh, slackWh, credits
 }
 
 // settlePeriod returns the energy of each of trades, which all run throughout period. window is period in true time.

@@ -65,7 +65,7 @@ func TestCheckGivesTheRechargeOfARegionToTheSaleThatIsSettledShort(t *testing.T)
 		r.readMeters(start.Add(65 * time.Second))
 		tracked, result := recorder.checkTracking()
 		sales = result.Sales
-		settledWh, _ := observer.settleSales(recorder, tracked)
+		settledWh, _, _ := observer.settleSales(recorder, tracked)
 		require.InEpsilon(t, sales[1].NetWh, settledWh[2], 0.01, "settled energy of the fleet's sale")
 		require.Negative(t, settledWh[3], "settled energy of the regional sale")
 		require.Equal(t, map[fleet.ScheduleID]bool{3: true}, observer.isNamed)
@@ -97,7 +97,7 @@ func TestCheckGivesUnreachablePowerToTheRegionThatLacksIt(t *testing.T) {
 		r.readMeters(start.Add(65 * time.Second))
 		tracked, result := recorder.checkTracking()
 		sales = result.Sales
-		settledWh, _ := observer.settleSales(recorder, tracked)
+		settledWh, _, _ := observer.settleSales(recorder, tracked)
 		require.Zero(t, settledWh[1], "settled energy of the stopped purchase")
 		require.InEpsilon(t, sales[1].NetWh, settledWh[2], 0.01, "settled energy of the other purchase")
 		require.Equal(t, map[fleet.ScheduleID]bool{1: true}, observer.isNamed)

@@ -8,8 +8,7 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// In one of moveSeedInterval seeds with groups, sites move between them. Package tracking needs fixed scopes, so
-// only the check of convergence compares the power with the targets in those.
+// In one of moveSeedInterval seeds with groups, sites move between them.
 const moveSeedInterval = 4
 
 // groupActions make trades frequent enough to nest.

@@ -63,6 +63,7 @@ func (s *simulation) runMarket() {
 	sales.checkAwards(fleet, result)
 	sales.checkSales(result.Sales)
 	sales.checkSettlement(recorder, fleet, result.Sales)
+	recorder.reportViolations("rank", fleet.CheckRanks(result))
 }
 
 func compareOpenSales(state *fleet.State) error {

@@ -221,7 +221,7 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 			candidates, enabled = slices.Concat(candidates, limitActions), append(enabled, (*simulation).setLimit)
 		}
 		var recorder *trackingRecorder
-		if !profile.SkipsTracking && !movesSites {
+		if !profile.SkipsTracking {
 			recorder = s.startTracking()
 		}
 		s.createFleet()
@@ -234,8 +234,11 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 		if s.drawBool(0.25) {
 			s.checkPersistentFault()
 		}
-		if recorder != nil {
-			recorder.checkTracking()
+		if recorder == nil {
+			return
+		}
+		if tracked, result := recorder.checkTracking(); profile.FaultPeriod < Hour.FaultPeriod {
+			recorder.reportViolations("rank", tracked.CheckRanks(result))
 		}
 	})
 }

@@ -293,7 +293,7 @@ func (f *Fleet) measureUnneededCurtailment(scope *Scope, award *CapacityAward, h
 		isNeededBy := func(other *CapacityAward) bool {
 			own := f.findScope(other.Region)
 			return (own.includes(scope.Region) || scope.includes(own.Region)) &&
-				f.needsCurtailment(own, t, direction(cmp.Compare(power, 0)))
+				f.needsCurtailment(own, t, power)
 		}
 		if power == 0 || f.fitsLowerTrades(scope, t, power) && slices.ContainsFunc(f.Awards, isNeededBy) {
 			neededAt = t
@@ -369,13 +369,21 @@ func (p position) boundCurtailment(scope *Scope, t units.Instant) PowerRange {
 	return bound.add(sums[Signal])
 }
 
-// needsCurtailment reports whether scope lacks power or energy in one direction for its trades and its awards together.
-func (f *Fleet) needsCurtailment(scope *Scope, t units.Instant, sign direction) bool {
-	needed := units.Watts(sign) * scope.FindTarget(t).Power
+// needsCurtailment reports whether scope lacks power or energy in the direction of curtailed for its trades and its
+// awards together. A lack of power must be as large as curtailed, unless another award shares sites with scope.
+func (f *Fleet) needsCurtailment(scope *Scope, t units.Instant, curtailed units.Watts) bool {
+	sign := direction(cmp.Compare(curtailed, 0))
+	needed, awardCount := units.Watts(sign)*scope.FindTarget(t).Power, 0
 	for _, award := range f.Awards {
 		if award.Region == scope.Region && award.getHeldTime().getOverlap(Interval{t, t + 1}) > 0 {
 			needed += award.getHeldPower(sign) - units.Watts(sign)*scope.getAwardValue(award, t).getHull().Low
 		}
+		if scope.overlaps(award.Region) && award.Request.Start <= t && t < award.getHeldTime().End {
+			awardCount++
+		}
+	}
+	if awardCount == 1 {
+		needed -= curtailed.Abs() - scope.getTolerance(curtailed)
 	}
 	reach := f.computeLimits(scope, t, f.findTargetAge(scope, t, t)).correctable
 	available := max(units.Watts(sign)*reach.Low, units.Watts(sign)*reach.High)

@@ -184,3 +184,20 @@ func TestCallDisplacesAPurchaseThatAnAwardsValueOutweighs(t *testing.T) {
 	outcome := fleet.Evaluate().Sales[0]
 	assert.InEpsilon(t, outcome.SoldWh, outcome.DisplacedWh, 0.01, "displaced energy")
 }
+
+// The site has 10,000 W and ample energy, for an award of 8,000 W and an order of 5,000 W.
+func TestCurtailmentTakesOnlyWhatTheAwardLacks(t *testing.T) {
+	for curtailed, isNeeded := range map[units.Watts]bool{3000: true, 3900: true, 5000: false} {
+		value := newClaim("", Award, 8000, 1, 30)
+		award := &CapacityAward{
+			ID: 1, Up: 8000, Duration: time.Minute, Request: value.Request, Start: value.Start, End: value.End,
+			Values: []Claim{value}, Curtailments: []Step{{getInstant(1), curtailed}},
+		}
+		claims := append(award.ListClaims(), newClaim("", Order, 5000, 1, 30))
+		fleet := newFleet(claims, [2]float64{1, float64(13_000 - curtailed)})
+		fleet.Awards = []*CapacityAward{award}
+		result := editStates(fleet, func(_ units.Instant, state *SiteState) { state.DeliverableWh = 10_000 })
+		outcome := fleet.MeasureAward(result, award, Interval{End: Never})
+		assert.Equal(t, isNeeded, outcome.CheckDelivery(false, true) == nil, "curtailed by %d W", curtailed)
+	}
+}

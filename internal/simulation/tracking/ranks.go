@@ -17,6 +17,8 @@ const (
 	maxRankInversion = 5 * time.Second
 	// usableLimitFraction is the least part of a limit that the center must grant.
 	usableLimitFraction = 0.95
+	// heldAllowance exceeds every limit. A held site may count at any allowance that was sent to it.
+	heldAllowance = 1_000_000 * units.Megawatt
 )
 
 // PowerLimit bounds the summed discharge and the summed charge of a scope's batteries for some time (G2).
@@ -138,8 +140,8 @@ func (f *Fleet) newReallocation(scope *Scope, t units.Instant, sign direction, r
 func (r *reallocation) sumHeldPower(limit *PowerLimit) (held units.Watts) {
 	for _, award := range r.Awards {
 		own := r.findScope(award.Region)
-		isHeld := award.Start.Start.Add(-MaxOffTarget) <= r.time && r.time < award.getHeldTime().End.Add(MaxOffTarget)
-		if !isHeld || r.rank == Call || r.rank == Award && own == r.scope {
+		isOpen := award.Start.Start.Add(-MaxOffTarget) <= r.time && r.time < award.getHeldTime().End.Add(MaxOffTarget)
+		if !isOpen || r.rank == Call || r.rank == Award && own == r.scope {
 			continue
 		}
 		if slices.ContainsFunc(r.Sites, func(site Site) bool {
@@ -177,7 +179,10 @@ func (r *reallocation) sumGain() (gain units.Watts) {
 		site := &r.Sites[index]
 		state := site.GetState(r.time)
 		power := newPoint(state.Power).getMagnitude(r.sign)
-		if power > 0 && !r.scope.includes(site.Region) && !state.MustCharge && state.SilentSince == 0 {
+		switch {
+		case isHeld(site, r.time) || isHeld(site, r.time.Add(-MaxOffTarget)):
+			power = heldAllowance
+		case power > 0 && !r.scope.includes(site.Region) && !state.MustCharge:
 			power -= r.takeLowerPower(site, power, lowerPowers)
 		}
 		r.addUsage(site, power)
@@ -195,6 +200,12 @@ func (r *reallocation) sumGain() (gain units.Watts) {
 		}
 	}
 	return gain
+}
+
+// isHeld reports whether the center cannot lower the allowance of site at t (G2).
+func isHeld(site *Site, t units.Instant) bool {
+	state := site.GetState(t)
+	return state.SilentSince != 0 || !state.IsLeased && state != SiteState{}
 }
 
 // listLowerPowers returns, for each scope with a target, its power outside r.scope that serves only lower claims.

@@ -107,3 +107,9 @@ func TestSaleIsCreditedOnlyIfItsBatteriesCouldDeliver(t *testing.T) {
 		assert.Equal(t, test.isJustified, fleet.CheckCredits("north", credits) == nil, name)
 	}
 }
+
+func TestSilentSiteKeepsItsAllowance(t *testing.T) {
+	fleet := newLimitedFleet([]Claim{newClaim("south", Sale, 800, 1, 11)}, 0, 500)
+	result := editStates(fleet, func(_ units.Instant, state *SiteState) { state.SilentSince = 1 })
+	assert.Empty(t, fleet.CheckRanks(result))
+}
