@@ -235,10 +235,12 @@ func (a *analysis) checkLimitDefault(l *limit, window interval) {
 		return s.isRunning(part) && s.findState(part.start).mode == modeFallback &&
 			s.findState(part.start.Add(-fallbackRampTime)).mode == modeFallback
 	})
-	index := slices.IndexFunc(sums, func(sum powerSums) bool { return max(sum.discharge, sum.charge) > l.Limit.Default })
+	index := slices.IndexFunc(sums, func(sum powerSums) bool {
+		return max(sum.discharge, sum.charge) > l.Limit.Default
+	})
 	if a.countCheck(Limit, index >= 0) {
 		a.addViolation(Limit, sums[index].time,
-			"the sites of limit %s without a lease discharge %d W and charge %d W, expected at most its default of %d W",
+			"limit %s has sites in fallback at %d W and -%d W, expected at most its default of %d W",
 			l.Limit.Name, sums[index].discharge, sums[index].charge, l.Limit.Default)
 	}
 }
