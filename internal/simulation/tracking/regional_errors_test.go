@@ -178,3 +178,19 @@ func TestRegionCarriesASignalBesideAnOrderOfTheFleet(t *testing.T) {
 		assert.Equal(t, test.isViolation, len(fleet.Evaluate().Violations) > 0, "%+v", test)
 	}
 }
+
+// The north's only site delivers its group's sale, so no site can offset that for the north's order.
+func TestFleetSaleNeedNotReplaceWhatAnOrderCannotOffset(t *testing.T) {
+	for southPower, isViolation := range map[units.Watts]bool{-3000: false, -2000: true, -5000: true} {
+		fleet := newRegionalFleet(nil, 2000, southPower)
+		removeSiteLimits(fleet, 0)
+		removeSiteLimits(fleet, 1)
+		fleet.Sites[0].Region = "north/a"
+		fleet.Scopes = append(fleet.Scopes, &Scope{Region: "north/a", Power: fleet.Scopes[1].Power})
+		fleet.SetClaims([]Claim{
+			newClaim("", Sale, -3000, 1, 30), newClaim("north", Order, -500, 1, 30),
+			newClaim("north/a", Sale, 2000, 1, 30),
+		})
+		assert.Equal(t, isViolation, len(fleet.Evaluate().Violations) > 0, "southPower %d W", southPower)
+	}
+}
