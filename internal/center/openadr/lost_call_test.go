@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -92,4 +93,14 @@ func TestReportIsExactIfTheLostModificationHadYetToRun(t *testing.T) {
 	problem, reports := recoverAfterModification(t, 5, 0, 0, 7)
 	require.Empty(t, problem)
 	require.NotContains(t, reports, "ESTIMATED")
+}
+
+func TestKnownIssueReportOmitsTheEnergyOfACallThatARecoveryHasLost(t *testing.T) {
+	start := apitest.StartTime.Add(time.Minute).Format("2006-01-02T15:04:05")
+	_, reports := recoverDuringCall(t, false)
+	require.Contains(t, reports, start)
+	_, reports = recoverDuringCall(t, true)
+	expectedfailure.Run(t, "start of the reported time", func(t require.TestingT) {
+		require.Contains(t, reports, start, "start of the reported time")
+	})
 }
