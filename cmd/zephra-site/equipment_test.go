@@ -128,11 +128,12 @@ func TestSmallerBatteryWithoutAMeterIsNotCountedBeyondWhatItDelivers(t *testing.
 	status, err := f.api.GetFleetStatus(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 400_000, status.Capacity)
-	require.EqualValues(t, 186_200, status.ShareCapacity)
+	require.EqualValues(t, 177_904, status.ShareCapacity,
+		"((400 kWh - twice the error of 4.41 kWh) x 0.99 - 200 kWh for the client) x 0.95")
 	_, err = f.api.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: sunSpecSiteID, Reserve: 450_000}})
 	require.ErrorContains(t, err, "installed battery of 400000 Wh")
 	_, err = f.api.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: new(client.WattHours(250_000))})
-	require.ErrorContains(t, err, "exceeds the 0.186 MWh", "(396 kWh usable - 200 kWh for the client) x 0.95")
+	require.ErrorContains(t, err, "exceeds the 0.178 MWh")
 	_, err = f.api.UpdateTerms(t.Context(), client.TermsUpdate{Region: "north", ImportLimit: new(client.Watts(50_000))})
 	require.ErrorContains(t, err, "no building meter")
 
