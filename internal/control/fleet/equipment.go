@@ -40,6 +40,11 @@ func (s *State) BoundsBasesByGuardBands() bool { return s.hasVersion7() }
 // checkInstalledCapacity refuses a raise of the base that the site's installed battery cannot hold (E7).
 func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.WattHours) *Refusal {
 	row, capacity := &t.Ledger.Rows[site], t.equipment[site].Capacity
+	if capacity != 0 && base > max(row.GetBase(), escrow.GetUsableCapacity(capacity)) {
+		return newRefusal(RefusedCapacity,
+			"the installed battery of %d Wh cannot hold %d Wh; it is registered with %d Wh",
+			capacity, base, row.Capacity)
+	}
 	if maxBase := t.equipment[site].MaxBase; maxBase != 0 && base > max(row.GetBase(), maxBase) {
 		return newRefusal(
 			RefusedCapacity,
@@ -49,11 +54,7 @@ func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.Wa
 			maxBase,
 		)
 	}
-	if capacity == 0 || base <= max(row.GetBase(), escrow.GetUsableCapacity(capacity)) {
-		return nil
-	}
-	return newRefusal(RefusedCapacity, "the installed battery of %d Wh cannot hold %d Wh; it is registered with %d Wh",
-		capacity, base, row.Capacity)
+	return nil
 }
 
 // computeMissingCapacity returns the share capacity that the installed batteries lack beside the targets of the
