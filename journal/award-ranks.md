@@ -46,7 +46,7 @@ to find causes, so neither measures the final code without bias. These causes re
 | 2068 | A fleet award misses its signal beside a forced recharge, although a region with a small order has room. | No inner target offsets a recharge for an award. |
 | 2069 | The reported precision is 0.02 too low beside a forced recharge. | Not traced |
 | 3109 | An order of 160 kW lacks 2.6 MW for 6 s. | A raise forces a recharge, and the bands keep the other sites' energy for an award that starts 15 s later. The plan has that award at risk, while the check finds energy to spare. Which is right is not established. |
-| 7007, 8057 | The fleet is off its target by what an inner order lacks. | All sites of that order's scope are under a target inside it, so no site can deliver it, and no other replaces it (D4). The check counts those sites as able. |
+| 7007, 8057 | The fleet is off its target by what an inner order lacks. | All sites of that order's scope are under a target inside it, so no site can deliver it, and no other replaces it (D4). [The check passed on only a part of that lack](bugs/checkers/order-that-cannot-offset-its-groups.md). |
 | 8010 | The reported precision is 0.25, and the check's 0.04. | The award's region carries steps of 70 times the award for a fleet sale. Not traced further. |
 | 8097 | The reported precision is 0.06, and the check's 0.29. | A recharge puts the fleet 3.4 MW under its base for 21 s, which agrees with the report. The check probably excuses a curtailed regional sale twice. |
 

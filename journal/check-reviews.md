@@ -235,6 +235,17 @@ By a second reader (a model), who wrote none of them. It compared every removed 
 | `TestOppositeSchedulesCancelEachOtherOnlyIfTheirScopeCanRun` | Looser by intent for a partly stopped scope. The former expectation stayed as an expected failure. |
 | The other expected failures that became regular tests | Each keeps its assertion, or has a stricter one. |
 
+## Changes from `8c6a65f9` to `d2376008`
+
+By the same reader, from reading.
+
+| Change | Verdict |
+| --- | --- |
+| `carriesOuterSale` accepts a signal, also under an outer order | Looser by intent. The other sites count at what they can hold for an hour, which in most seeds is little, so a scope that cannot reach its target may carry nearly all of an opposite signal. One that can reach it always could. The size of the outer claims still bounds it. |
+| `computeCarriedExcess` gives a region its unreachable power | Sound. It moves a measured error between sales, and drops none. |
+| `verify` lists 100 violations that a stall can cause, and 100 others | Looser in one way. A stall can now invalidate a run with over 100 late fallbacks, of which only the first 100 are compared with it. That is never a pass, and any other violation still fails the run. |
+| Three scripts of the simulation no longer depend on their draws | Sound. No assertion changed, and one has four seeds in place of one. |
+
 ## Gaps of `aedc7887` that are closed
 
 [The checks of the profile `mixed`](mixed-profile.md) run in the other profiles too, and these were tightened with them.

@@ -6,5 +6,6 @@
 - **Fix:** It passes on what the order asks of its other sites.
 - **Test:** `TestFleetSaleNeedNotReplaceWhatAnOrderCannotOffset`, in which a fleet that replaces the lack, or that lacks more, fails.
 
-At `3bed0989` both seeds still fail later. In 7007 the other regions do replace the lack, as far as they can, which D4 permits only under an order of the fleet.
+With the product of `3bed0989`, both seeds then failed later. In 7007 the other regions did replace the lack, which D4 permits only under an order of the fleet.
+So they did in `groups` 12, with 90 MW beside a purchase of 1.5 MW. That seed passes with the later fixes of nested trades, and 7007 was not rerun.
 In 8057 the award's reported precision is above the check's range, which is not traced.
