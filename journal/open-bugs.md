@@ -12,13 +12,10 @@ corrected check. The files in [bugs/](bugs) keep their earlier titles and states
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
 | Late renewals and missed targets at 250,000 real sites, also under a fleet limit and when a zone is lost | [slow-hosts-runs](slow-hosts-runs.md), [zone-loss](zone-loss.md) |
-| A second call erases refuted energy; a covered order carries a whole purchase | [second-call-hides-refuted-energy](bugs/calls/second-call-hides-refuted-energy.md), [covered-order-carries-purchase-twice](bugs/trading/covered-order-carries-purchase-twice.md) |
-| Runs with heavily starved gateways had violations of P4 and of tracking, also at d5ba740b. They are not traced. | Nowhere else |
 | Seeds with awards that fail | [award-ranks](award-ranks.md#seeds), [capacity-awards](capacity-awards.md) |
-| `limits` 1122 and `awards` 7007 and 8057 look like errors of the check, and `awards` 3109 is traced in part. | [The `limits` seeds](bugs/limits/limits-seeds-1122-1285-1389.md), [award-ranks](award-ranks.md#seeds) |
-| `groups` 20026, 20033, 20102 and 20289 (of 300), `limits` 20140 (of 200), and `market` 70199, 70227 (of 400) and 500062 fail at about 6a905a89. They are not traced. | Nowhere else |
-| With renewals every 4 s in fleets of every size, seven scripted simulations failed. They are not traced, and large fleets run that cycle. | [renewal-slack](renewal-slack.md) |
-| With the rules for late gateways forced on in small fleets, 2 of 200 `minute` seeds failed. They are not traced. | [slow-gateways](slow-gateways.md) |
+| `limits` 1122 and `awards` 8057 look like errors of the check, and `awards` 3109 is traced in part. | [The `limits` seeds](bugs/limits/limits-seeds-1122-1285-1389.md), [award-ranks](award-ranks.md#seeds) |
+| `market` 70199 has no known cause. | [failing-seeds](failing-seeds.md#traces-at-8c6a65f9) |
+| A lost clock step that goes unnoticed, and a cursor that repeats a lost site's readings | [settlement-after-a-recovery](settlement-after-a-recovery.md) |
 | The center does not keep up with a million synthetic sites | [million-on-several-machines](million-on-several-machines.md), [million-sites](million-sites.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails: 15 of the 500 from seed 50,000 on | [rising-floors](rising-floors.md) |
@@ -31,8 +28,8 @@ These directed simulations pass for their own seeds, and [any change of the lead
 | --- | --- | --- |
 | `TestCallStartsAtEverySiteThatReleasesAShare` | 1 of 60, and 24 of 30 before | [Two causes are fixed](bugs/checkers/flaky-standby-call.md#other-seeds). In seed 28, a site has 40 of its 910 kW after 1 s. |
 | `TestRechargeIsCompensatedWithoutARoundTrip` | 10 of 120 | [Traced](site-clock-drift.md) to clocks that drift by almost 1%. With 200 ppm, 3 of 239 fail, by 9 ms. |
-| `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease` | 1 of 120 | The test allows the [limit](../docs/limits.md#power-without-contact) only if a site has lost an answer. Seed 39 of `cut` takes 2.3 s, where it allows 2 s. Not traced. |
-| `TestCutSoonAfterAnElectionCausesNoLastingError` | 1 of 60 | Not traced. The fleet is off target for 2.01 s, where the test allows 2 s. |
+| `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease` | 1 of 120 | [Traced](bugs/dispatch/lost-last-receipt.md) to a lost last Receipt. |
+| `TestCutSoonAfterAnElectionCausesNoLastingError` | 1 of 120 | The same. |
 
 ## Seen once, and not reproduced
 
