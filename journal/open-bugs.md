@@ -13,7 +13,8 @@ corrected check. The files in [bugs/](bugs) keep their earlier titles and states
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
 | Late renewals and missed targets at 250,000 real sites, also under a fleet limit and when a zone is lost | [slow-hosts-runs](slow-hosts-runs.md), [zone-loss](zone-loss.md) |
 | Seeds with awards that fail | [award-ranks](award-ranks.md#seeds), [capacity-awards](capacity-awards.md) |
-| `limits` 1122 and `awards` 8057 look like errors of the check, and `awards` 3109 is traced in part. | [The `limits` seeds](bugs/limits/limits-seeds-1122-1285-1389.md), [award-ranks](award-ranks.md#seeds) |
+| `awards` 8057 fails on a precision, and 3109 is traced in part. | [A corrected check](bugs/checkers/order-that-cannot-offset-its-groups.md), [award-ranks](award-ranks.md#seeds) |
+| `mixed` seeds that fail without a fault. With inexact batteries, 33 and 78 fail too, and are not traced. | [mixed-profile](mixed-profile.md#results) |
 | `market` 70199 has no known cause. | [failing-seeds](failing-seeds.md#traces-at-8c6a65f9) |
 | A lost clock step that goes unnoticed, and a cursor that repeats a lost site's readings | [settlement-after-a-recovery](settlement-after-a-recovery.md) |
 | The center does not keep up with a million synthetic sites | [million-on-several-machines](million-on-several-machines.md), [million-sites](million-sites.md) |

@@ -159,7 +159,7 @@ func takeCalledEnergy(calls, fleetClaims []claim, segment Period, own, remaining
 		return 0
 	}
 	requested := listEnergies(calls, segment)
-	due := computeCalledEnergy(sumEnergy(own.ByZone)+sumEnergy(remaining.ByZone), requested, limit)
+	due := min(max(sumEnergy(own.ByZone)+sumEnergy(remaining.ByZone), 0), sumEnergy(requested), limit)
 	// A fleet order below the regions' targets charges the difference, which hides that much of the calls in remaining.
 	charged := min(sumEnergy(listDueEnergies(fleetClaims, segment, sumEnergy(own.ByZone))), 0)
 	available := max(sumEnergy(remaining.ByZone)-charged, 0)
@@ -174,15 +174,6 @@ func takeCalledEnergy(calls, fleetClaims []claim, segment Period, own, remaining
 	takeFrom(remaining, available)
 	takeFrom(own, max(due-available, 0))
 	return max(due, available)
-}
-
-// computeCalledEnergy returns what the calls take of fleetEnergy before any trade.
-func computeCalledEnergy(
-	fleetEnergy units.WattHours,
-	requested []units.WattHours,
-	limit units.WattHours,
-) units.WattHours {
-	return min(max(fleetEnergy, 0), sumEnergy(requested), limit)
 }
 
 // claimKinds gives each Kind its rank in the position.

@@ -1,7 +1,6 @@
 package settlement
 
 import (
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -40,42 +39,6 @@ func (m *intervalMeter) computeCallLimit(segment *segmentMeter) (limit boundedEn
 	}
 	limit.EnergyRange = EnergyRange{max(limit.Low, fromRest.Low), min(limit.High, fromRest.High)}
 	return limit
-}
-
-// boundCallErrors returns the error of each call of segment, by line index, if a trade of the fleet runs beside them.
-// They then get only computeCalledEnergy, which rises with the fleet's energy and with their limit.
-func (m *intervalMeter) boundCallErrors(segment *segmentMeter) map[int]EnergyRange {
-	var lineIndexes []int
-	var requested []units.WattHours
-	hasFleetTrade := false
-	for _, lineIndex := range segment.appliedLines {
-		if line := &m.lines[lineIndex]; line.Kind == KindCall {
-			lineIndexes = append(lineIndexes, lineIndex)
-			requested = append(requested, line.selectSpans(segment.Period)[0].getEnergy(segment.Period))
-		} else if line.Scope == dispatch.FleetRegion {
-			hasFleetTrade = true
-		}
-	}
-	if len(lineIndexes) == 0 || !hasFleetTrade {
-		return nil
-	}
-	divideAmongCalls := func(fleetEnergy, limit units.WattHours) []units.WattHours {
-		return divideEnergy(computeCalledEnergy(fleetEnergy, requested, limit), requested)
-	}
-	limit := m.computeCallLimit(segment)
-	estimated := divideAmongCalls(sumEnergy(segment.energy.ByZone), limit.estimate)
-	low, high := divideAmongCalls(
-		segment.fleetRange.Low,
-		limit.Low,
-	), divideAmongCalls(
-		segment.fleetRange.High,
-		limit.High,
-	)
-	errors := make(map[int]EnergyRange, len(lineIndexes))
-	for position, lineIndex := range lineIndexes {
-		errors[lineIndex] = EnergyRange{low[position], high[position]}.shift(-estimated[position]).include(0)
-	}
-	return errors
 }
 
 // listCallLimitErrors returns, for each of segment.lineIndexes, how the line's energy changes within the range of the

@@ -68,8 +68,7 @@ func selectLines(lines []Line, indexes []int) []*Line {
 }
 
 // setRanges sets the Range and the Uncertainty of each line, after its energy. A line that shares a segment gets the
-// whole error of the sites on which it depends, in both directions, and its part of the error of the calls' limit,
-// unless boundCallErrors covers it.
+// whole error of the sites on which it depends, in both directions, and its part of the error of the calls' limit.
 func (m *intervalMeter) setRanges() {
 	errors := make([]EnergyRange, len(m.lines))
 	for _, run := range m.runs {
@@ -85,21 +84,13 @@ func (m *intervalMeter) setRanges() {
 	}
 	for index := range m.segments {
 		segment := &m.segments[index]
-		callErrors := m.boundCallErrors(segment)
-		for lineIndex, callError := range callErrors {
-			errors[lineIndex] = errors[lineIndex].add(callError)
-		}
 		for _, lineIndex := range segment.sharingLines {
-			if _, isBounded := callErrors[lineIndex]; !isBounded {
-				maxError := segment.maxError.Sum(segment.dependencies[m.lines[lineIndex].Scope])
-				errors[lineIndex] = errors[lineIndex].add(EnergyRange{-maxError, maxError})
-			}
+			maxError := segment.maxError.Sum(segment.dependencies[m.lines[lineIndex].Scope])
+			errors[lineIndex] = errors[lineIndex].add(EnergyRange{-maxError, maxError})
 		}
 		for position, limitError := range m.listCallLimitErrors(segment) {
 			lineIndex := segment.lineIndexes[position]
-			if _, isBounded := callErrors[lineIndex]; !isBounded {
-				errors[lineIndex] = errors[lineIndex].add(limitError)
-			}
+			errors[lineIndex] = errors[lineIndex].add(limitError)
 		}
 	}
 	for index := range m.lines {
