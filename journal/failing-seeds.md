@@ -160,11 +160,11 @@ None breaks a safety rule. The kinds are model-labelled. `g`, `l` and `m` mark `
 | m600647 | [A release leaves out the last answers](bugs/calls/release-leaves-out-the-last-answers.md). | Fixed |
 | m70227, m600625 | [The check misplaces unreachable power](bugs/checkers/unreachable-power-taken-for-carried.md). | Check corrected |
 | g20026, l20140, l600088 | Trades beside a call are suspended for released energy that no call has delivered. It must return to the shares, even where the contingency covers the commitment (E3). The check counts that contingency as spare. | The check lacks the rule. |
-| g20102 | A site recharges in a group with an order. Other groups with orders carry only the call's power, and do not offset that recharge, so the call gets 18 of 150 MW. | Product |
-| g20033, g600216, g600373 | An outer signal surrounds an inner order that its sites cannot reach. The inner groups carry less of it than the check expects. | Not settled |
+| g20102 | A site recharges in a group with an order. Other groups with orders carry only the call's power, and do not offset that recharge, so the call gets 18 of 150 MW. | [Fixed](bugs/trading/inner-recharge-shortens-call.md) |
+| g20033, g600216, g600373 | An outer signal surrounds an inner order that its sites cannot reach. The inner groups carry less of it than the check expects. | Not settled. The first passes at e1dd8503. |
 | m600207 | A purchase is accepted during a fleet stop, because it offsets earlier sales. | [Fixed](bugs/trading/opposite-schedule-accepted-during-a-stop.md) |
 | m600457 | A sale is withheld for the time in which one site must charge for announced calls, as docs/trading.md says. Other sites could have offset that charging. | The check lacks the rule. |
-| m600933 | A region's sale at the edge of admission gets the tapering power of three nearly empty sites. | Product |
+| m600933 | A region's sale at the edge of admission gets the tapering power of three nearly empty sites, and lacks 529 Wh. | Open |
 | g20289, g600265, l600146 | An order yields to a later sale by more than the check's model. | The known kind |
 | 600823, l600112 | Cut-off sites offset the end of a recharge, which a new floor then postpones. No message could change their timetables. | The check lacks the case. |
 | m500062 | A stop holds a purchase at 0 W beside an opposite signal. Settlement rightly credits nothing, and the check gives the error to the signal. | The check is wrong. |
@@ -174,6 +174,16 @@ None breaks a safety rule. The kinds are model-labelled. `g`, `l` and `m` mark `
 | m70199 | Not traced to a cause. A region with an order recharges beside a fleet purchase of 37 kW. | Open |
 
 No excuse was added to a check, so the seeds in which it lacks a rule still fail.
+
+### With the rules of a large fleet
+
+About 25 minutes of one core's time went into five profiles from seed 700,000, with `-large-fleet-rules`, at ca810f1d. Four seeds failed, and none of their causes is one of those rules.
+`offline` 700160 is of the kind of g20026, and `limits` 700086 of that of g600045. In `minute` 700345, a crashed controller's last command outlasts a call's limit.
+
+**`limits` 700173 fails G2, because the simulation's first boot differs from a real one.** A controller that has never had an envelope replaces a sudden loss at its rated power, and a limit
+counts such a site at zero. A real controller starts a new data directory with its stop in doubt, and so runs no power until its first envelope
+(`TestControllerWithAnEmptyDiskStartsNoPowerUntilItsFirstEnvelope`). The simulation's `stopMarker` is never in doubt. With one that is in doubt until its first `Save`, the seed passes.
+That change redraws the scripted tests, and is not made yet. The [failure of `day` 0](#day-0-with-separate-streams) also needs a recharge before the first envelope, so it probably has the same cause.
 
 ## `hour` seed 3
 
