@@ -293,7 +293,7 @@ func (c *controller) getStatus() wire.Status {
 	status := wire.Status{
 		Anchor: report.anchor, AnchorAge: now.Sub(report.sentAt), Statement: c.createStatement(),
 		Version: c.envelope.Version, LeaseSequence: c.envelope.Anchor.Sequence, Setpoint: c.getGoal(now).setpoint,
-		LeaseEnd: c.leaseEnd, Mode: c.mode, Held: r.held, RestLevel: r.restLevel,
+		LeaseEnd: c.leaseEnd, Mode: c.mode, Held: r.held, RestLevel: r.getDischargeLevel(),
 		SampledAt: r.sampledAt.Instant, SiteUnixMilli: r.sampledAt.UnixMilli,
 		Charge: r.getCharge(), Load: r.load,
 		Available: r.available, Limit: limit, Flags: r.getFlags(),

@@ -86,6 +86,9 @@ type regulator struct {
 	// rechargeDeficit is the distance below the rest level from which a recharge starts. It exceeds the overshoot of a
 	// discharge, and is otherwise small, because a released share lacks it.
 	rechargeDeficit units.WattHours
+	// isDrained is true from the time at which the charge reaches restLevel, while a rise may be an error of its
+	// measurement. No discharge starts then, because it would alternate with a recharge.
+	isDrained bool
 	// holdLevel is the charge to keep while the floor is unknown.
 	holdLevel units.WattHours
 	// holdMargin is added to holdLevel from holdMarginAt on, and is zero while the floor is known.
@@ -128,7 +131,7 @@ type regulator struct {
 	chargesWithinAllowance bool
 	recentCommands         recentCommands
 
-	// restLevel, held, available and limit are the wire.Status fields that the newest step computed.
+	// restLevel, held, available and limit are the results of the newest step for wire.Status.
 	restLevel units.WattHours
 	held      units.WattHours
 	available lease.PowerRange
@@ -174,7 +177,9 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 		r.chargePower, r.chargeEnd = r.power, now.Instant.Add(maxRechargeTimeout)
 	}
 	target.floor = r.island.releaseFloors(now.Instant, target)
-	r.restLevel = r.updateRestLevel(target)
+	restLevel := r.updateRestLevel(target)
+	r.updateDrained(restLevel)
+	r.restLevel = restLevel
 	if !target.isTransition {
 		r.updateRecharge(target) // A restLevel above capacity keeps the battery full.
 	}
@@ -248,25 +253,43 @@ func (r *regulator) updateRestLevel(target goal) units.WattHours {
 		r.holdMargin = r.nameplate.Capacity / guardBandDivisor // The last downtime may have used that much.
 	}
 	// This puts the recharge threshold at holdLevel, so repeated restarts cannot lower the charge in steps.
-	return r.holdLevel + r.holdMargin + r.rechargeDeficit
+	return r.holdLevel + r.holdMargin + r.getHoldDeficit()
 }
 
-// updateRecharge starts a slow recharge above the guard band, and a fast one inside it or below holdLevel (E7).
+// getHoldDeficit is rechargeDeficit while the floor is unknown.
+func (r *regulator) getHoldDeficit() units.WattHours { return r.guardBand - r.guardBand/4 }
+
+// updateDrained precedes the assignment of restLevel. A lower one, or a charge for a setpoint, frees real energy.
+func (r *regulator) updateDrained(restLevel units.WattHours) {
+	excess, maxRise := r.getCharge()-restLevel, 2*(r.nameplate.MeasurementError-levelTolerance)
+	hasGained := restLevel < r.restLevel || r.command.Power < 0 && r.rechargePower == 0 || excess > maxRise
+	r.isDrained = r.isChargeValid() && excess <= 0 || r.isDrained && !hasGained
+}
+
+// getDischargeLevel returns wire.Status.RestLevel.
+func (r *regulator) getDischargeLevel() units.WattHours {
+	if r.isDrained {
+		return max(r.restLevel, r.getCharge())
+	}
+	return r.restLevel
+}
+
+// updateRecharge starts a slow recharge above the guard band, and a fast one inside it (E7).
 func (r *regulator) updateRecharge(target goal) {
-	fastDeficit := r.guardBand
-	if !target.hasFloor {
-		fastDeficit = r.rechargeDeficit + r.guardBand/4 + r.holdMargin
+	startDeficit, endDeficit := r.rechargeDeficit, levelTolerance
+	if !target.hasFloor { // No share is released then, so the recharge ends as soon as holdLevel is measured again.
+		startDeficit, endDeficit = r.getHoldDeficit(), r.nameplate.MeasurementError
 	}
 	switch deficit := r.restLevel - r.getCharge(); {
 	case !r.isChargeValid():
-	case deficit > fastDeficit:
+	case deficit > r.guardBand+r.holdMargin:
 		r.rechargePower = r.nameplate.RatedPower
-	case deficit > r.rechargeDeficit && !target.hasFloor:
+	case deficit > startDeficit && !target.hasFloor:
 		// The center has no statement from a site that restarted without contact, so this power would miss its order.
 		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/minRechargeDivisor, 1)
-	case deficit > r.rechargeDeficit:
+	case deficit > startDeficit:
 		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/lease.MaintenanceDivisor)
-	case deficit <= levelTolerance,
+	case deficit <= endDeficit,
 		// A running recharge continues to the rest level, as the site has stated.
 		deficit <= r.deadband && r.getCommandedPower(r.sampledAt.Instant) >= 0:
 		r.rechargePower = 0
@@ -289,7 +312,7 @@ func (r *regulator) appendBatteryLimits(constraints []constraint, now units.Inst
 		constraint{wire.LimitPower, lease.PowerRange{Min: -rated, Max: rated}},
 		constraint{wire.LimitDevice, r.powerLimits},
 		requireAtLeast(wire.LimitFull, -r.computePowerLimit(r.nameplate.Capacity-r.getCharge(), -running)),
-		requireAtMost(wire.LimitFloor, r.computePowerLimit(r.getCharge()-r.restLevel, running)),
+		requireAtMost(wire.LimitFloor, r.computePowerLimit(r.getCharge()-r.getDischargeLevel(), running)),
 	)
 }
 
@@ -364,14 +387,11 @@ func (r *regulator) computePowerLimit(distance units.WattHours, running units.Wa
 	return max(running, units.Watts(float64(distance.Over(CommandTimeout))*r.nameplate.Efficiency))
 }
 
-// computeTimeout returns the longest time for which a nonzero power does not pass its level, but at least the device's
-// MinTimeout. The MeasurementError covers that overshoot.
+// computeTimeout returns the longest time for which a nonzero power does not pass its level by more than the
+// varying part of the measurement error. A coarse or old measurement then does not shorten the last commands.
 func (r *regulator) computeTimeout(now units.Instant, power units.Watts, isForced bool) time.Duration {
-	return max(r.computeTimeToLevel(now, power, isForced), r.nameplate.MinTimeout)
-}
-
-func (r *regulator) computeTimeToLevel(now units.Instant, power units.Watts, isForced bool) time.Duration {
-	charge, restLevel := r.getCharge(), r.restLevel
+	varyingError := r.nameplate.MeasurementError - r.nameplate.SystematicError - levelTolerance
+	charge, restLevel := r.getCharge()+units.WattHours(getSign(power))*varyingError, r.restLevel
 	switch {
 	case isForced:
 		return computeTransferTime(min(restLevel, r.nameplate.Capacity)-charge, float64(-power)*r.nameplate.Efficiency)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/device"
 )
 
 // newInexactFixture is newSunSpecFixture with the default soc_error_percent.
@@ -57,4 +58,64 @@ func TestInverterHoldsAFloorOfNinetyEightPercent(t *testing.T) {
 	f := newInexactFixture(t, floor, -2)
 	f.runUntilRest(t, floor, 0)
 	assertEqual(t, "Held", f.getStatus().Held, floor)
+}
+
+// noisyDevice adds offset to the measured charge.
+type noisyDevice struct {
+	device.Device
+	offset units.WattHours
+}
+
+func (d *noisyDevice) ReadSample() (device.Sample, error) {
+	sample, err := d.Device.ReadSample()
+	sample.Charge += d.offset
+	return sample, err
+}
+
+func TestNoisyChargeStartsNoDischargeAtTheRestLevel(t *testing.T) {
+	f := newInexactFixture(t, testFloor+15_000, -2)
+	f.runUntilRest(t, testFloor, testPower)
+	noisy := &noisyDevice{Device: f.driver}
+	f.site.controller.regulator.device = noisy
+	for step := range units.WattHours(120) {
+		noisy.offset = 1_200 * (step/4%2*2 - 1)
+		status := f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+		assertInRange(t, "Charge", status.Charge, 0, status.RestLevel)
+		f.advanceTime(time.Second)
+		assertInRange(t, "true power", f.getTruePower(), -testPower, 0)
+	}
+	noisy.offset = 0
+	f.renewLease(testFloor, -testPower, 30*time.Second)
+	f.renewLease(testFloor, testPower, 5*time.Second)
+	assertEqual(t, "true power after a purchase", f.getTruePower(), testPower)
+}
+
+func TestCoarseChargeDoesNotInterruptTheLastStep(t *testing.T) {
+	f := newInexactFixture(t, 2*testFloor, 0)
+	f.renewLease(testFloor, 0, 5*time.Second)
+	charge := f.getStatus().Charge
+	floor := charge + 100 - 2*f.site.controller.regulator.guardBand
+	f.renewLease(charge, 0, 5*time.Second) // This starts a fast recharge.
+	for range 100 {
+		f.grantEnvelope(f.createEnvelope(floor, 0))
+		for range 2 {
+			f.advanceTime(100 * time.Millisecond)
+			assertEqual(t, "Charge", f.getStatus().Charge, charge)
+			assertInRange(t, "true power", f.getTruePower(), -f.driver.GetNameplate().RatedPower, -testPower)
+		}
+	}
+}
+
+func TestRestartWithoutContactReplacesOnlyALostStep(t *testing.T) {
+	f := newInexactFixture(t, 2*testFloor+50, 0)
+	noisy := &noisyDevice{Device: f.driver, offset: -6_000}
+	f.advanceTime(4 * time.Second)
+	before := f.getTrueCharge()
+	f.site.controller.regulator.device = noisy
+	for f.getTruePower() == 0 {
+		f.advanceTime(100 * time.Millisecond)
+	}
+	noisy.offset = 0
+	f.advanceTime(15 * time.Second)
+	assertInRange(t, "charged energy", f.getTrueCharge()-before, 1, 400)
 }

@@ -5,7 +5,7 @@
   drained inverters kept allowances, so a sale got 43%. A floor of 98% stayed pending.
 - **Cause.** The regulator used `MeasurementError` as the tolerance for having reached a level. That is 1 Wh in every simulation, and 6.8 kWh for a
   SunSpec battery of 600 kWh. A recharge ended 1.25 guard bands above the floor and a discharge 3, while the status stated 2 for both.
-- **Fix.** Both end at the rest level, and a charge ends at the capacity. The last command has at least the device's shortest timeout, so no
+- **Fix.** Both end at the rest level, and a charge ends at the capacity. The last command may pass the level, so no
   rest remains that the site cannot start on. A recharge starts below the rest level by the error that varies between samples, without `soc_error_percent`.
 - **Rejected, by reasoning.** Stating the true end of a discharge would have kept a hysteresis of 1.75 guard bands, which self-discharge
   uses up and a call then lacks. Keeping the old threshold would have made a coarse SoC cycle between a discharge and a recharge.
@@ -13,3 +13,4 @@
 - **Rerun.** `inverters-withhold-called-reserve` gets 8,002 Wh, `inverter-sale-counts-unusable-charge` 7,490 and -7,491 of 7,500 Wh, and
   `drained-inverter-strands-allowance` 179.7 of 180 kW.
 - **Cost.** A drained battery rests one measurement error nearer to its floor, and still a guard band above the one that protects it. Simulated batteries behave as before.
+  The first version [misbehaved with a coarse or noisy charge](rest-level-on-a-coarse-or-noisy-charge.md).
