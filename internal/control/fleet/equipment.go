@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"cmp"
+	"iter"
+	"slices"
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
@@ -76,6 +78,41 @@ func (s SiteEquipment) AddOtherSites(missing units.WattHours) {
 	if others := missing - s.SumMissingReserve(); others > 0 {
 		s[OtherSites] = Equipment{MissingReserve: others}
 	}
+}
+
+// ListRaisedBases yields each site whose loss of share capacity change is checked for, with the base that it would get.
+// That of a removed site is its capacity.
+func (s *State) ListRaisedBases(change *Change) iter.Seq2[units.SiteIndex, units.WattHours] {
+	return func(yield func(units.SiteIndex, units.WattHours) bool) {
+		if site, exists := s.FindSite(change.getRemovedSite()); exists && !yield(site, s.Ledger.Rows[site].Capacity) {
+			return
+		}
+		for _, update := range change.SetReserves {
+			if site, exists := s.FindSite(update.Site); exists {
+				if floors := s.resolveFloors(update, site); !yield(site, max(floors.makerMinimum, floors.clientReserve)) {
+					return
+				}
+			}
+		}
+		if change.StartRaise == nil {
+			return
+		}
+		raise := Raise{Reserve: change.StartRaise.Reserve}
+		raise.Sites, _ = (&transaction{State: s}).selectRaiseSites(change.StartRaise) // Apply repeats a refusal.
+		for site := range units.SiteIndex(len(s.Sites)) {
+			if !yield(site, s.getHighestTarget(&raise, site)) {
+				return
+			}
+		}
+	}
+}
+
+// getHighestTarget returns a site's target under the active raises and raise.
+func (s *State) getHighestTarget(raise *Raise, site units.SiteIndex) units.WattHours {
+	if _, isIncluded := slices.BinarySearch(raise.Sites, site); isIncluded {
+		return max(s.Sites[site].RaiseTarget, raise.GetTarget(s.Ledger.Rows[site].Capacity))
+	}
+	return s.Sites[site].RaiseTarget
 }
 
 // computeInstalledLoss returns the share capacity that a site's installed battery loses if its base rises to base.

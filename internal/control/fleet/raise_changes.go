@@ -70,10 +70,7 @@ func (t *transaction) checkRaiseCapacity(raise *Raise) *Refusal {
 	ledger.Policy.Commitment = 0 // The check of the sum below then states the whole shortfall.
 	var installedLoss units.WattHours
 	for site := range units.SiteIndex(len(t.Sites)) {
-		row, target := &ledger.Rows[site], t.Sites[site].RaiseTarget
-		if _, isIncluded := slices.BinarySearch(raise.Sites, site); isIncluded {
-			target = max(target, raise.GetTarget(row.Capacity))
-		}
+		row, target := &ledger.Rows[site], t.getHighestTarget(raise, site)
 		installedLoss += t.computeInstalledLoss(site, target)
 		if target > row.ClientReserve && row.State != escrow.Retired {
 			_ = ledger.SetBase(site, row.MakerMinimum, target, t.Version) // A target is within the usable capacity.

@@ -167,7 +167,7 @@ func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 			v.addEquipment(equipment, site, accounting)
 			missing += v.GetMissingReserve(site, accounting)
 		}
-		equipment.AddOtherSites(missing)
+		equipment.AddOtherSites(missing - v.sumCoveredMargins(change, equipment))
 	}
 	if site, exists := v.State.FindSite(change.RetireSite); exists && v.State.TracksPresence() &&
 		v.hasConfirmedServiceStop(site) {
@@ -193,6 +193,19 @@ func (v *View) addEquipment(equipment fleet.SiteEquipment, site units.SiteIndex,
 		capacity < v.State.Ledger.Rows[site].Capacity {
 		equipment[site] = fleet.Equipment{Capacity: capacity, MissingReserve: missing}
 	}
+}
+
+// sumCoveredMargins returns the part of the error margins that lies within the share capacity which change takes. The
+// state machine subtracts that capacity from listed, which has no margins.
+func (v *View) sumCoveredMargins(change *fleet.Change, listed fleet.SiteEquipment) (sum units.WattHours) {
+	accounting := v.State.Ledger.Policy.Accounting
+	for site, base := range v.State.ListRaisedBases(change) {
+		if row, capacity, margin := &v.State.Ledger.Rows[site], v.GetCapacity(site), v.GetErrorMargin(site); margin > 0 {
+			sum += row.ComputeInstalledLoss(accounting, base, capacity, listed[site].MissingReserve) -
+				row.ComputeInstalledLoss(accounting, base, capacity-margin, v.GetMissingReserve(site, accounting))
+		}
+	}
+	return sum
 }
 
 // addMaxBase adds a site whose guard band does not fit above its usable capacity.
@@ -251,6 +264,6 @@ func (m *missingReserves) describeEquipment(view *View, change *fleet.Change) fl
 		m.updateSite(view, site)
 	}
 	m.changed = m.changed[:0]
-	equipment.AddOtherSites(m.sum)
+	equipment.AddOtherSites(m.sum - view.sumCoveredMargins(change, equipment))
 	return equipment
 }

@@ -80,3 +80,25 @@ func TestInstalledCapacityOfAnOfflineSiteSurvivesARestart(t *testing.T) {
 	f.advanceTime(10 * time.Second)
 	require.Zero(t, f.State.Sites[0].InstalledCapacity)
 }
+
+func TestRaiseCountsTheErrorMarginOfARaisedSiteOnce(t *testing.T) {
+	t.Parallel()
+	for excess, expected := range map[units.WattHours]fleet.RefusalCode{-1_000: "", 1_000: fleet.RefusedCapacity} {
+		f := newTestFleet(t)
+		now := fleet.UnixMilli(f.getTime().Wall.UnixMilli())
+		raise := &fleet.RaiseRequest{
+			Reserve: fleet.Amount{Percent: 100}, ReadyBy: now.Add(time.Hour), Until: now.Add(2 * time.Hour),
+		}
+		for index := range f.sites {
+			if f.sites[index].status.MeasurementError = 6_800; index >= testRegionSize {
+				raise.Sites = append(raise.Sites, f.State.Sites[index].ID)
+			}
+		}
+		f.advanceTime(5 * time.Second)
+		row := f.State.Ledger.Rows[0]
+		row.Capacity -= 2 * 6_800
+		commitment := testRegionSize*row.GetReserveLimit(f.State.Ledger.Policy.Accounting) + excess
+		f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: &commitment}}, "")
+		f.assertOutcome(fleet.Change{StartRaise: raise}, expected)
+	}
+}

@@ -1,0 +1,7 @@
+# A raise was refused for error margins that were counted twice
+
+- **Found by** an independent tester (a model). 6ffff9a9 caused it.
+- **How it showed.** A storm raise of one region to 100% was refused, although the other sites could hold the commitment.
+- **Cause.** The request subtracted each site's error margin, and the state machine then the raised sites' whole share capacity, which contains it.
+- **Fix.** `sumCoveredMargins` leaves those margins out, also for a reserve change and a removal.
+- **Test.** `TestRaiseCountsTheErrorMarginOfARaisedSiteOnce`.
