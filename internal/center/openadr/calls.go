@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -288,7 +287,7 @@ func sumFollowingEnergy(spans []span) (energy units.WattHours) {
 
 func (s span) buildRequest() *fleet.CallRequest {
 	return &fleet.CallRequest{
-		Power: units.Watts(math.Round(s.selected.value)), Reference: s.formatReference(),
+		Power: s.selected.getPower(), Reference: s.formatReference(),
 		Start: s.start, Duration: (s.end - s.start).GetOffset(), OfflineDuration: s.selected.offlineDuration,
 	}
 }

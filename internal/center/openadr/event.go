@@ -16,6 +16,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
@@ -81,6 +82,9 @@ type segment struct {
 }
 
 func (s segment) requestsPower() bool { return s.value >= 1 }
+
+// getPower returns the power of a standby call's segment.
+func (s segment) getPower() units.Watts { return units.Watts(math.Round(s.value)) }
 
 // listEndedSegments returns the parts of the action's segments whose intervals have ended by now.
 func (e *parsedEvent) listEndedSegments(action string, now fleet.UnixMilli) (ended []segment) {

@@ -104,3 +104,17 @@ func TestKnownIssueReportOmitsTheEnergyOfACallThatARecoveryHasLost(t *testing.T)
 		require.Contains(t, reports, start, "start of the reported time")
 	})
 }
+
+func TestReportIsEstimatedIfARecoveryHasLostAChangeOfItsPower(t *testing.T) {
+	f, start := startFixture(t), apitest.StartTime.Add(time.Minute)
+	f.SetCall("a", start.Format(time.RFC3339), "PT3M", 5)
+	f.pollAfter(0)
+	f.pollAfter(2 * time.Minute)
+	f.SetCall("a", start.Format(time.RFC3339), "PT3M", 20)
+	f.advanceTime(4 * time.Minute)
+	f.recordRecovery(start.Add(time.Minute))
+	f.pollAfter(time.Second)
+	f.pollAfter(10 * time.Minute)
+	require.Contains(t, f.pollAfter(time.Hour).Events[0].Problem, "the recovery may have lost")
+	require.Contains(t, fmt.Sprintf("%s", f.ListReports()), "ESTIMATED")
+}

@@ -120,8 +120,8 @@ func (s *snapshot) mayLackLostCall(event *savedEvent) bool {
 	for _, lost := range s.lostPeriods {
 		recoveredAt := lost.End.Add(-lease.Duration)
 		for _, part := range event.segments[client.OpenADRStandbyCall] {
-			if part.requestsPower() &&
-				!s.isCoveredByCalls(event, max(part.start, lost.Start), min(part.end, recoveredAt)) {
+			part.start, part.end = max(part.start, lost.Start), min(part.end, recoveredAt)
+			if part.requestsPower() && !s.isCoveredByCalls(event, part) {
 				return true
 			}
 		}
@@ -129,12 +129,13 @@ func (s *snapshot) mayLackLostCall(event *savedEvent) bool {
 	return false
 }
 
-// isCoveredByCalls reports whether the event's calls run throughout the time from start to end of its intervals.
-func (s *snapshot) isCoveredByCalls(event *savedEvent, start, end fleet.UnixMilli) bool {
+// isCoveredByCalls reports whether the event's calls run throughout part, with its power.
+func (s *snapshot) isCoveredByCalls(event *savedEvent, part segment) bool {
+	start, end := part.start, part.end
 	for previous := start - 1; previous < start && start < end; {
 		previous = start
 		for index := range s.calls {
-			if call := &s.calls[index]; call.BelongsToEvent(event.ID) {
+			if call := &s.calls[index]; call.BelongsToEvent(event.ID) && call.Power == part.getPower() {
 				if shift := event.getCallShift(call); call.Start.Add(-shift) <= start {
 					start = max(start, call.End.Add(-shift))
 				}
