@@ -89,7 +89,8 @@ func (s *State) ListRaisedBases(change *Change) iter.Seq2[units.SiteIndex, units
 		}
 		for _, update := range change.SetReserves {
 			if site, exists := s.FindSite(update.Site); exists {
-				if floors := s.resolveFloors(update, site); !yield(site, max(floors.makerMinimum, floors.clientReserve)) {
+				floors := s.resolveFloors(update, site)
+				if !yield(site, max(floors.makerMinimum, floors.clientReserve)) {
 					return
 				}
 			}

@@ -200,7 +200,8 @@ func (v *View) addEquipment(equipment fleet.SiteEquipment, site units.SiteIndex,
 func (v *View) sumCoveredMargins(change *fleet.Change, listed fleet.SiteEquipment) (sum units.WattHours) {
 	accounting := v.State.Ledger.Policy.Accounting
 	for site, base := range v.State.ListRaisedBases(change) {
-		if row, capacity, margin := &v.State.Ledger.Rows[site], v.GetCapacity(site), v.GetErrorMargin(site); margin > 0 {
+		row, capacity, margin := &v.State.Ledger.Rows[site], v.GetCapacity(site), v.GetErrorMargin(site)
+		if margin > 0 {
 			sum += row.ComputeInstalledLoss(accounting, base, capacity, listed[site].MissingReserve) -
 				row.ComputeInstalledLoss(accounting, base, capacity-margin, v.GetMissingReserve(site, accounting))
 		}
