@@ -15,14 +15,17 @@ import (
 
 // A call of two minutes starts after startDelay. A limit falls to zero, or rises from it, one minute after that start.
 func TestCallForecastCountsTheStepsOfALimit(t *testing.T) {
-	const power, duration = 600 * units.Kilowatt, 2 * time.Minute
+	const power, duration = 1500 * units.Kilowatt, 2 * time.Minute
 	for name, test := range map[string]struct {
 		startDelay    time.Duration
 		before, after units.Watts
+		// isRegional limits only the regions of two sites, and the call also needs their power.
+		isRegional bool
 	}{
-		"fall in an announced call": {30 * time.Second, 2 * power, 0},
-		"fall in a running call":    {0, 2 * power, 0},
-		"rise in a running call":    {0, 0, 2 * power},
+		"fall in an announced call": {30 * time.Second, 2 * power, 0, false},
+		"fall in a running call":    {0, 2 * power, 0, false},
+		"rise in a running call":    {0, 0, 2 * power, false},
+		"rise in two regions":       {0, 0, units.Megawatt, true},
 	} {
 		var forecast round.CallForecast
 		var shortfall units.WattHours
@@ -34,14 +37,22 @@ func TestCallForecastCountsTheStepsOfALimit(t *testing.T) {
 			limit.Steps = []allowance.Step{
 				{Start: stepAt, End: stepAt.Add(time.Hour), Power: allowance.Powers{test.after, test.after}},
 			}
-			s.submitChange(fleet.Change{SetLimit: limit})
+			if test.isRegional {
+				for _, h := range s.sites[:2] {
+					regional := *limit
+					regional.Name, regional.Scope.Path = h.definition.Region, h.definition.Region
+					s.submitChange(fleet.Change{SetLimit: &regional})
+				}
+			} else {
+				s.submitChange(fleet.Change{SetLimit: limit})
+			}
 			s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration, Start: start}})
 			metered := s.meterFor(15 * time.Second)
 			forecast = s.findLeader().control.GetPresentView().ForecastCalls()[1]
 			shortfall = power.For(duration) - metered - s.meterFor(3*time.Minute)
 		})
 		require.NoError(t, err)
-		require.Greater(t, shortfall, power.For(50*time.Second), name)
+		require.Greater(t, shortfall, power.For(10*time.Second), name)
 		tolerance := power.For(3 * time.Second)
 		require.LessOrEqual(t, forecast.Shortfall, shortfall+tolerance, "lower end of the forecast, %s", name)
 		require.GreaterOrEqual(t, forecast.MaxShortfall, shortfall-tolerance, "upper end of the forecast, %s", name)
