@@ -117,13 +117,15 @@ func writeList[Element comparable](hash *maphash.Hash, list []Element) {
 	}
 }
 
-// listSums returns each energy to which addSite adds.
-func (m *intervalMeter) listSums() (sums []*units.WattHours) {
+// listSums returns each energy to which addSite adds, without those of the regions from regionCount on.
+func (m *intervalMeter) listSums(regionCount int) (sums []*units.WattHours) {
 	for index := range m.segments {
 		segment := &m.segments[index]
 		sums = append(sums, &segment.fleetRange.Low, &segment.fleetRange.High)
 		for zone := range segment.energy.ByZone {
-			sums = append(sums, &segment.energy.ByZone[zone], &segment.maxError.ByZone[zone])
+			if zone < regionCount || zone >= m.zones.RegionCount {
+				sums = append(sums, &segment.energy.ByZone[zone], &segment.maxError.ByZone[zone])
+			}
 		}
 		for step := range segment.steps {
 			sums = append(sums, &segment.steps[step].estimate, &segment.steps[step].Low, &segment.steps[step].High)
@@ -137,7 +139,7 @@ func (m *intervalMeter) listSums() (sums []*units.WattHours) {
 
 // addSums takes sums of a meter with the same digest, or of no site.
 func (m *intervalMeter) addSums(sums exactSums) {
-	own := m.listSums()
+	own := m.listSums(m.zones.RegionCount)
 	for index, energy := range sums.energies {
 		*own[index] += energy
 	}
@@ -146,9 +148,12 @@ func (m *intervalMeter) addSums(sums exactSums) {
 
 // copySums takes the sites that m has summed.
 func (m *intervalMeter) copySums(isIncluded []bool) exactSums {
-	sums := exactSums{isIncluded: isIncluded, digest: m.computeDigest(isIncluded), islandedGroups: m.islandedGroups}
-	for _, sum := range m.listSums() {
-		sums.energies = append(sums.energies, *sum)
+	return exactSums{isIncluded, m.computeDigest(isIncluded), m.copyEnergies(), m.islandedGroups}
+}
+
+func (m *intervalMeter) copyEnergies() (energies []units.WattHours) {
+	for _, sum := range m.listSums(m.zones.RegionCount) {
+		energies = append(energies, *sum)
 	}
-	return sums
+	return energies
 }

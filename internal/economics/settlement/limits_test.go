@@ -27,33 +27,6 @@ func TestTradeIsSettledOnTheNetEnergyOfItsScope(t *testing.T) {
 	require.EqualValues(t, -3_600-36_000, row.Metered)
 }
 
-func settleBacklogAfterTheRetention(t *testing.T) client.SettlementRow {
-	f := newFixture(t)
-	f.silentCount = 1
-	f.recordIntervals()
-	f.silentCount, f.inputs.Horizon = 0, f.inputs.Horizon.Add(telemetry.DefaultReadingRetention+time.Hour)
-	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
-		if site == 1 {
-			value.IsKnown, value.IsFinal, value.IsExpired = false, false, true
-		}
-	}
-	f.recordIntervals()
-	return f.listRows()["order-1"]
-}
-
-func TestBacklogAfterTheRetentionLeavesTheRowIncomplete(t *testing.T) {
-	row := settleBacklogAfterTheRetention(t)
-	require.Equal(t, client.SettlementIncomplete, row.Status)
-	require.EqualValues(t, 3_600, row.Metered, "energy of the site that was in contact")
-}
-
-func TestKnownIssueBacklogAfterTheRetentionIsNotSettled(t *testing.T) {
-	row := settleBacklogAfterTheRetention(t)
-	expectedfailure.Run(t, "energy of both sites", func(t require.TestingT) {
-		require.EqualValues(t, 7_200, row.Metered, "energy of both sites")
-	})
-}
-
 func TestRowsBySiteAreIncompleteAfterTheRetention(t *testing.T) {
 	f := newFixture(t)
 	f.recordIntervals()

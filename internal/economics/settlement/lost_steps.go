@@ -132,10 +132,15 @@ func (s *Site) widenUndated(m *measurement, period Period, undated []undatedPeri
 		if other.intersect(period).isEmpty() || s.isNew || s.IsInactive && s.InactiveFrom <= other.Start {
 			continue
 		}
-		maxEnergy := telemetry.BoundUnobservedEnergy(s.getMaxPower(), (period.End - period.Start).GetOffset())
+		passCount := units.WattHours(1)
 		if other.mayRepeat {
-			maxEnergy *= 2
+			passCount = 2
 		}
-		m.EnergyRange, m.quality = m.include(-maxEnergy).include(maxEnergy), max(m.quality, qualityEstimated)
+		s.widenToRatedPower(m, period, passCount)
 	}
+}
+
+func (s *Site) widenToRatedPower(m *measurement, period Period, passCount units.WattHours) {
+	maxEnergy := passCount * telemetry.BoundUnobservedEnergy(s.getMaxPower(), (period.End - period.Start).GetOffset())
+	m.EnergyRange, m.quality = m.include(-maxEnergy).include(maxEnergy), max(m.quality, qualityEstimated)
 }

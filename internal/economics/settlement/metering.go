@@ -101,6 +101,8 @@ type intervalMeter struct {
 	counted        []countedData
 	islandedGroups uint64
 	isExpired      bool
+	// final is the part of the sums that no further reading changes.
+	final *finalSums
 }
 
 type countedData struct {
@@ -158,8 +160,7 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 	return m
 }
 
-func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
-	site := &m.sites[placementIndex]
+func (m *intervalMeter) addSite(site *placement, meter siteMeter) {
 	if meter.isAtRest && !meter.hasIsland {
 		return
 	}
@@ -243,28 +244,56 @@ func (m *intervalMeter) attributeEnergy() {
 	}
 }
 
-// meterLines returns a copy of the lines of one interval with a new Metering, and whether readings have expired.
-func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) (_ []Line, isExpired bool, _ error) {
+// meterLines returns a meter whose lines are a copy of those of one interval with a new Metering. Unless stored is nil,
+// it reads only the sites that stored omits, and returns nil if stored does not fit.
+func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line, stored *finalSums,
+) (*intervalMeter, error) {
 	inputs, err := s.addUndatedPeriods(ctx, inputs, lines[0].getIntervalStart())
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	lines = clearMetering(lines, len(inputs.Regions))
 	for index := range lines {
 		line := &lines[index]
 		line.previouslyApplied = slices.Concat(line.previouslyApplied, inputs.listRepeatedPeriods(line))
 	}
-	meter := newIntervalMeter(inputs, lines)
+	meter, final := newIntervalMeter(inputs, lines), newIntervalMeter(inputs, lines)
 	meter.sites = inputs.listPlacements(Period{meter.segments[0].Start, meter.segments[len(meter.segments)-1].End})
-	if err := s.addSites(ctx, meter); err != nil {
-		return nil, false, err
+	var omitted omittedList
+	addSite := func(site *placement, measured siteMeter) {
+		if meter.isFinalSite(site, measured) {
+			final.addSite(site, measured)
+		} else {
+			meter.addSite(site, measured)
+			omitted.addSite(AwaitedReadings{site.siteIndex, site.intersect(meter.getInterval())}, measured.values)
+		}
 	}
+	switch {
+	case stored == nil:
+		var exact exactSums
+		exact, err = s.sumExactSites(ctx, meter, addSite)
+		final.addSums(exact)
+	case stored.fitsMeter(meter):
+		sites := stored.selectOmitted(meter.sites)
+		err = s.readMeters(ctx, inputs, sites, dispatch.FleetRegion, meter.request.getForSite,
+			func(index int, measured siteMeter) { addSite(&sites[index], measured) })
+		final.addFinalSums(stored)
+	default:
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	meter.final = final.copyFinalSums(omitted)
+	meter.addFinalSums(meter.final)
 	meter.attributeEnergy()
-	return meter.lines, meter.isExpired, nil
+	return meter, nil
 }
 
-// addSites reads the sites that no earlier metering of the interval has found exact, also one that ctx ended.
-func (s *Service) addSites(ctx context.Context, meter *intervalMeter) error {
+// sumExactSites reads the sites that no earlier metering of the interval has found exact, also one that ctx ended.
+// It passes the inexact ones to addInexact.
+func (s *Service) sumExactSites(ctx context.Context, meter *intervalMeter, addInexact func(*placement, siteMeter),
+) (exactSums, error) {
 	exact, cached := newIntervalMeter(meter.inputs, meter.lines), s.exactSums.loadSums(meter)
 	exact.sites = meter.sites
 	exact.addSums(cached)
@@ -277,11 +306,11 @@ func (s *Service) addSites(ctx context.Context, meter *intervalMeter) error {
 		}
 	}
 	addSite := func(position int, measured siteMeter) {
-		index := indexes[position]
-		if isIncluded[index] = meter.isExactSite(&meter.sites[index], measured); isIncluded[index] {
-			exact.addSite(index, measured)
+		index, site := indexes[position], &unread[position]
+		if isIncluded[index] = meter.isExactSite(site, measured); isIncluded[index] {
+			exact.addSite(site, measured)
 		} else {
-			meter.addSite(index, measured)
+			addInexact(site, measured)
 		}
 	}
 	err := s.readMeters(ctx, meter.inputs, unread, dispatch.FleetRegion, meter.request.getForSite, addSite)
@@ -289,6 +318,5 @@ func (s *Service) addSites(ctx context.Context, meter *intervalMeter) error {
 	if meter.isCacheable() && slices.Contains(isIncluded, false) {
 		s.exactSums.storeSums(meter.getInterval().Start, sums)
 	}
-	meter.addSums(sums)
-	return err
+	return sums, err
 }

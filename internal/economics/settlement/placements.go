@@ -13,6 +13,8 @@ type placement struct {
 	Period
 	// scope is the innermost one.
 	siteIndex, scope int
+	// omitted is set if the readings of the other sites are those of a finalSums.
+	omitted *omittedSite
 }
 
 // listPlacements returns the placements that overlap period, by site index. A site that moved in period has several.
@@ -21,7 +23,7 @@ func (i *Inputs) listPlacements(period Period) []placement {
 	for index := range i.Sites {
 		site, start := i.getSite(index, period), fleet.UnixMilli(math.MinInt64)
 		addPlacement := func(scope int, end fleet.UnixMilli) {
-			if next := (placement{site, Period{start, end}, index, scope}); next.overlaps(period) {
+			if next := (placement{site, Period{start, end}, index, scope, nil}); next.overlaps(period) {
 				placements = append(placements, next)
 			}
 			start = max(start, end) // Calendar time can step back.

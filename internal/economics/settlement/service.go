@@ -166,24 +166,54 @@ func (d changeDetector) isOutdated(inputs *Inputs, start fleet.UnixMilli, lines 
 	}) || d.hasArrived(inputs, listAwaited(lines))
 }
 
-// updateLines meters the lines of one interval. It keeps stored results if readings have expired since.
-func (s *Service) updateLines(ctx context.Context, inputs *Inputs, lines []Line, fingerprint uint64) ([]Line, error) {
-	updated, isExpired, err := s.meterLines(ctx, inputs, lines)
-	if err != nil {
-		return nil, err
+// updateLines meters the lines of one interval, and returns their finalSums if they are incomplete. If readings have
+// expired since the lines were stored, it adds the late sites to the stored finalSums, or keeps the stored results.
+func (s *Service) updateLines(ctx context.Context, inputs *Inputs, lines []Line, fingerprint uint64,
+) (updated []Line, sums *finalSums, _ error) {
+	meter, err := s.meterLines(ctx, inputs, lines, nil)
+	if err == nil && meter.isExpired && !slices.ContainsFunc(lines, func(line Line) bool { return line.Version == 0 }) {
+		meter, err = s.meterLateSites(ctx, inputs, lines)
 	}
-	if isExpired && !slices.ContainsFunc(lines, func(line Line) bool { return line.Version == 0 }) {
+	if err != nil {
+		return nil, nil, err
+	}
+	if meter == nil {
 		updated = lines
 		for index := range updated {
 			updated[index].Awaited, updated[index].IsProvisional = nil, false
 		}
+	} else if updated = meter.lines; lacksSites(updated) {
+		sums = meter.final
 	}
 	for index := range updated {
 		line := &updated[index]
 		line.Version, line.Fingerprint = formatVersion, fingerprint
 		line.IsFinal = line.MissingSiteCount > 0 && line.Awaited == nil
 	}
-	return updated, nil
+	return updated, sums, nil
+}
+
+func lacksSites(lines []Line) bool {
+	return slices.ContainsFunc(lines, func(line Line) bool { return line.MissingSiteCount > 0 })
+}
+
+// meterLateSites is meterLines with the stored finalSums. It returns nil without them. Those of complete lines are
+// outdated.
+func (s *Service) meterLateSites(ctx context.Context, inputs *Inputs, lines []Line) (*intervalMeter, error) {
+	if !lacksSites(lines) {
+		return nil, nil
+	}
+	stored, err := s.loadFinalSums(ctx, lines[0].getIntervalStart())
+	if err != nil || stored == nil {
+		return nil, err
+	}
+	meter, err := s.meterLines(ctx, inputs, lines, stored)
+	for index, line := range sortLines(lines) {
+		if meter != nil && line.isComplete() && !line.IsProvisional { // It was metered with readings that have expired.
+			meter.lines[index] = line
+		}
+	}
+	return meter, err
 }
 
 // Progress is the result of RecordIntervals.
@@ -305,7 +335,11 @@ func (s *Service) recordOutdated(ctx context.Context, inputs *Inputs, period Per
 		if !detector.isOutdated(inputs, start, lines) {
 			continue
 		}
-		intervals[start], err = s.updateLines(ctx, inputs, lines, detector.fingerprints[start])
+		var sums *finalSums
+		intervals[start], sums, err = s.updateLines(ctx, inputs, lines, detector.fingerprints[start])
+		if err == nil && sums != nil {
+			err = s.saveFinalSums(ctx, start, sums)
+		}
 		if err == nil {
 			err = s.saveLines(ctx, inputs, intervals[start])
 		}
@@ -357,7 +391,7 @@ func (s *Service) listOpenLines(ctx context.Context, inputs *Inputs, period Peri
 		lines := intervals[start]
 		if liveCount < maxLiveIntervalCount && detector.isOutdated(inputs, start, lines) {
 			liveCount++
-			updated, err := s.updateLines(liveContext, inputs, lines, detector.fingerprints[start])
+			updated, _, err := s.updateLines(liveContext, inputs, lines, detector.fingerprints[start])
 			if err == nil {
 				lines = updated
 			} else if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {

@@ -103,6 +103,8 @@ func (r meterRequest) getForSite(*placement) meterRequest { return r }
 type siteMeter struct {
 	meterRequest
 	measurements []measurement
+	// values has an element for each time. It can be nil if isAtRest is set.
+	values []telemetry.MeterValue
 	// hasIsland is telemetry.MeterValue.HasIsland at the first time.
 	hasIsland bool
 	// isAtRest is set only if the measurement is exactly zero in every part of every period.
@@ -171,11 +173,11 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 // readSite measures the part of each period in which site had its region. A period outside that time is exactly zero.
 // The result is valid until the next call. Most sites rest through a series of orders, which one period can show.
 func (r *meterReaders) readSite(site *placement, request meterRequest, inputs *Inputs) (siteMeter, error) {
-	if times := request.times; len(request.periods) >= minRestTestPeriodCount &&
+	if times := request.times; len(request.periods) >= minRestTestPeriodCount && site.omitted == nil &&
 		times[len(times)-1]-times[0] <= int64(intervalLength) {
 		whole := meterRequest{times: []int64{times[0], times[len(times)-1]}, periods: [][2]int{{0, 1}}}
 		if meter, err := r.readPeriods(site, whole, inputs); err != nil || meter.isAtRest {
-			return siteMeter{request, r.clearMeasurements(len(request.periods)), meter.hasIsland, true}, err
+			return siteMeter{request, r.clearMeasurements(len(request.periods)), nil, meter.hasIsland, true}, err
 		}
 	}
 	return r.readPeriods(site, request, inputs)
@@ -215,7 +217,14 @@ func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs
 	if err != nil {
 		return siteMeter{}, err
 	}
-	meter := siteMeter{meterRequest: request, measurements: r.clearMeasurements(len(ranges))}
+	var lacksHistory bool
+	if site.omitted != nil {
+		if lacksHistory, err = r.hasExpiredHistory(query.Site, times[0]); err != nil {
+			return siteMeter{}, err
+		}
+		site.omitted.restoreExpired(values)
+	}
+	meter := siteMeter{meterRequest: request, measurements: r.clearMeasurements(len(ranges)), values: values}
 	for index, ends := range request.periods {
 		if period := (Period{fleet.UnixMilli(times[ends[0]]), fleet.UnixMilli(times[ends[1]])}); !period.isEmpty() {
 			if site.mayHaveLostLease && !site.IsInactive && !period.overlapsAny(inputs.lostPeriods) {
@@ -224,6 +233,9 @@ func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs
 			start, end := values[ends[0]], values[ends[1]]
 			meter.measurements[index] = site.measurePeriod(period, start, end, ranges[index], horizon)
 			site.widenUndated(&meter.measurements[index], period, inputs.undatedPeriods)
+			if lacksHistory {
+				site.widenToRatedPower(&meter.measurements[index], period, 1)
+			}
 			meter.measurements[index].isExpired = start.IsExpired || end.IsExpired
 		}
 	}
@@ -244,6 +256,9 @@ func (s *Site) measurePeriod(
 	if start.IsExpired || end.IsExpired || start.IsBeforeReadings && period.Start < s.DiscardedUntil {
 		lost.energy = end.Net - start.Net
 		lost.EnergyRange = lost.include(lost.energy)
+		if start.IsFinal && end.IsFinal && (start.IsExpired || end.IsExpired) { // See omittedSite.restoreExpired.
+			lost.quality = qualityEstimated
+		}
 		return lost
 	}
 	m := measurement{energy: bounds.Estimate, EnergyRange: EnergyRange{bounds.Low, bounds.High}}

@@ -26,6 +26,12 @@ func (m TestMeters) SaveReadings(site units.SiteIndex, priority Priority, readin
 // WriteCheckpoint moves the saved readings from memory into chunks.
 func (m TestMeters) WriteCheckpoint() { m.store.writeCheckpoint() }
 
+// ExpireReadings lets the retention of all saved readings pass.
+func (m TestMeters) ExpireReadings() {
+	m.store.writeCheckpoint()
+	m.store.advanceAndCheckpoint(2 * m.store.retention.Readings)
+}
+
 func (m TestMeters) OpenMeterReader(context.Context) (MeterReader, error) {
 	return m.store.readMeter, nil
 }

@@ -21,8 +21,8 @@ const (
 )
 
 // MeterValue estimates a site's net register, discharge less charge, at one time. An EnergyRange bounds its error.
-// Only the differences between the values of one call of a MeterReader have a meaning. They leave out what the battery
-// gave its building in an island, within each TotalInterval that holds one of the times.
+// The values of one call of a MeterReader count from the last reading before the TotalInterval of its first time. They
+// leave out what the battery gave its building in an island, within each TotalInterval that holds one of the times.
 type MeterValue struct {
 	Net units.WattHours
 	// IsKnown is false if readings around the time are missing or have expired.
@@ -101,9 +101,10 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 
 // readValues appends the value at each of times. It needs the totals of q.curve.
 func (q *meterQuery) readValues(values []MeterValue, times []int64) ([]MeterValue, error) {
-	remaining := q.curve.totals
 	q.netAtEnd, q.searchesLags = 0, q.hasLag
 	getInterval := func(at *int64) int64 { return computePeriod(*at, TotalInterval) }
+	firstIndex, _ := q.curve.totals.findInterval(getInterval(&times[0]))
+	remaining := q.curve.totals[firstIndex:]
 	q.firstInterval = getIntervalRange(getInterval(&times[0]))
 	for interval, group := range groupByPeriod(times, getInterval) {
 		var total *intervalEnergy

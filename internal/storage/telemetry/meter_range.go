@@ -22,6 +22,8 @@ const (
 	changeSearchTime = 12 * time.Second
 	// MeterLookahead is the time after a period whose readings can change its EnergyRange.
 	MeterLookahead = changeSearchTime + lease.ReportInterval + maxDatingError
+	// MeterHistory is the time before a period whose readings can change its EnergyRange, apart from those around a gap.
+	MeterHistory = lagSearchMargin
 	// maxNarrowTime, at the rated power, is the widest range of a register at which a period is exact.
 	maxNarrowTime = 15 * time.Second
 )
