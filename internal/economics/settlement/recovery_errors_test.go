@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -173,4 +174,63 @@ func TestTradeIsEstimatedIfARecoveryHasLostAClockStep(t *testing.T) {
 			require.Equal(t, client.SettlementEstimated, f.buildReport(client.BySite).Sites[0].Status)
 		})
 	}
+}
+
+// newLostStepFixture returns a fixture whose recovery has lost the hour from tradeStart on. The readings of its two sites
+// are dated later by step from stepAt on.
+func newLostStepFixture(t *testing.T, heldStep, step time.Duration, stepAt fleet.UnixMilli) fixture {
+	f, state := newFixture(t), fleet.NewState()
+	state.Calendar.Time, state.Calendar.Steps.Held = tradeStart, heldStep
+	state.StartEpoch(2)
+	state.LostPeriods[0].End = tradeStart.Add(time.Hour)
+	inputs, readings := CopyInputs(state, f.inputs.Horizon), buildReadings(stepAt, step, false)
+	inputs.Trades, inputs.Regions = f.inputs.Trades, f.inputs.Regions
+	inputs.Sites = slices.Repeat([]Site{{RatedPower: 7_200}}, 2)
+	f.inputs, f.readings = inputs, map[units.SiteIndex][]telemetry.Reading{0: readings, 1: readings}
+	return f
+}
+
+// settleSaleAfterAHeldStep returns the energies of a sale of 10 minutes, and of one before it that no site delivered.
+func settleSaleAfterAHeldStep(t *testing.T, heldStep, step time.Duration, stepAt fleet.UnixMilli) energies {
+	f, start := newLostStepFixture(t, heldStep, step, stepAt), tradeStart.Add(20*time.Minute)
+	const length = 2 * intervalLength
+	f.inputs.Trades = []Trade{
+		{Kind: KindSchedule, ID: 1, Spans: []Span{{Period: Period{start, start + length}, Power: 7_200}}},
+		{Kind: KindSchedule, ID: 2, Spans: []Span{{Period: Period{start - length, start}, Power: 7_200}}},
+	}
+	f.editValue = func(_ units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue) {
+		if stepAt < start {
+			at = at.Add(-step)
+		}
+		value.Net = units.WattHours(min(max(at-start, 0), length) / 1000)
+	}
+	f.recordIntervals()
+	rows := f.listRows()
+	require.Equal(t, client.SettlementEstimated, rows["schedule-1"].Status)
+	return energies{rows["schedule-1"].Metered, rows["schedule-2"].Metered}
+}
+
+func TestKnownIssueSaleKeepsItsEnergyAfterARestoreThatRevivesACorrectedStep(t *testing.T) {
+	const step = 10 * time.Minute
+	actual := settleSaleAfterAHeldStep(t, step, -step, tradeStart)
+	expectedfailure.Run(t, "energies", func(t require.TestingT) {
+		require.Equal(t, energies{1_200, 0}, actual, "energies")
+	})
+}
+
+func TestRightTimestampsAreNotShiftedByAHeldStep(t *testing.T) {
+	const step = 10 * time.Minute
+	require.Equal(t, energies{1_200, 0}, settleSaleAfterAHeldStep(t, step, 0, tradeStart), "clocks that stay wrong")
+	require.Equal(t, energies{1_200, 0}, settleSaleAfterAHeldStep(t, step, -step, tradeStart.Add(45*time.Minute)),
+		"readings that the recovery has kept")
+}
+
+// The sites were cut off 20 minutes before the backup, so it lacks their last readings.
+func TestKnownIssueLostStepIsFoundIfTheBackupLacksTheLastReadings(t *testing.T) {
+	f := newLostStepFixture(t, 0, time.Minute, tradeStart.Add(-20*time.Minute))
+	f.recordIntervals()
+	status := f.listRows()["order-1"].Status
+	expectedfailure.Run(t, "status", func(t require.TestingT) {
+		require.Equal(t, client.SettlementEstimated, status, "status")
+	})
 }
