@@ -11,7 +11,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -210,12 +209,9 @@ func settleSaleAfterAHeldStep(t *testing.T, heldStep, step time.Duration, stepAt
 	return energies{rows["schedule-1"].Metered, rows["schedule-2"].Metered}
 }
 
-func TestKnownIssueSaleKeepsItsEnergyAfterARestoreThatRevivesACorrectedStep(t *testing.T) {
+func TestSaleKeepsItsEnergyAfterARestoreThatRevivesACorrectedStep(t *testing.T) {
 	const step = 10 * time.Minute
-	actual := settleSaleAfterAHeldStep(t, step, -step, tradeStart)
-	expectedfailure.Run(t, "energies", func(t require.TestingT) {
-		require.Equal(t, energies{1_200, 0}, actual, "energies")
-	})
+	require.Equal(t, energies{1_200, 0}, settleSaleAfterAHeldStep(t, step, -step, tradeStart))
 }
 
 func TestRightTimestampsAreNotShiftedByAHeldStep(t *testing.T) {
@@ -226,11 +222,8 @@ func TestRightTimestampsAreNotShiftedByAHeldStep(t *testing.T) {
 }
 
 // The sites were cut off 20 minutes before the backup, so it lacks their last readings.
-func TestKnownIssueLostStepIsFoundIfTheBackupLacksTheLastReadings(t *testing.T) {
+func TestLostStepIsFoundIfTheBackupLacksTheLastReadings(t *testing.T) {
 	f := newLostStepFixture(t, 0, time.Minute, tradeStart.Add(-20*time.Minute))
 	f.recordIntervals()
-	status := f.listRows()["order-1"].Status
-	expectedfailure.Run(t, "status", func(t require.TestingT) {
-		require.Equal(t, client.SettlementEstimated, status, "status")
-	})
+	require.Equal(t, client.SettlementEstimated, f.listRows()["order-1"].Status)
 }

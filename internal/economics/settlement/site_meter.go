@@ -192,7 +192,8 @@ func (r *meterReaders) clearMeasurements(count int) []measurement {
 func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs *Inputs) (siteMeter, error) {
 	r.periods = slices.Grow(r.periods[:0], len(request.periods))[:len(request.periods)]
 	horizon := inputs.Horizon
-	times := site.clampTimes(request.times)
+	calendarTimes := site.clampTimes(request.times)
+	times := inputs.shiftTimes(calendarTimes)
 	query := telemetry.RangeQuery{
 		Site:                  units.SiteIndex(site.siteIndex),
 		RatedPower:            site.getMaxPower(),
@@ -226,7 +227,8 @@ func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs
 	}
 	meter := siteMeter{meterRequest: request, measurements: r.clearMeasurements(len(ranges)), values: values}
 	for index, ends := range request.periods {
-		if period := (Period{fleet.UnixMilli(times[ends[0]]), fleet.UnixMilli(times[ends[1]])}); !period.isEmpty() {
+		period := Period{fleet.UnixMilli(calendarTimes[ends[0]]), fleet.UnixMilli(calendarTimes[ends[1]])}
+		if !period.isEmpty() {
 			if site.mayHaveLostLease && !site.IsInactive && !period.overlapsAny(inputs.lostPeriods) {
 				continue // It had no lease then.
 			}
