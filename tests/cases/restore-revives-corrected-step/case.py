@@ -39,7 +39,7 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     time.sleep(22)
     row, energy_wh = operator.get_rows()["sale"], operator.get_true_energy("north")
     log(f"after the restore: expected {energy_wh} Wh, actual {format_row(row)}")
-    return int(not contains_energy(row, energy_wh))
+    return int(not contains_energy(row, energy_wh) or abs(row["metered_wh"] - energy_wh) > 0.05 * energy_wh)
 
 
 run_case(main)
