@@ -193,6 +193,6 @@ func (s *Site) widenUndated(m *measurement, period Period, undated []undatedPeri
 }
 
 func (s *Site) widenToRatedPower(m *measurement, period Period, passCount units.WattHours) {
-	maxEnergy := passCount * telemetry.BoundUnobservedEnergy(s.getMaxPower(), (period.End - period.Start).GetOffset())
+	maxEnergy := passCount * telemetry.BoundUnobservedEnergy(s.getMaxPower(), (period.End-period.Start).GetOffset())
 	m.EnergyRange, m.quality = m.include(-maxEnergy).include(maxEnergy), max(m.quality, qualityEstimated)
 }

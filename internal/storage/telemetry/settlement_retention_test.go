@@ -37,7 +37,11 @@ func settleLateBacklog(t *testing.T, h *fleetHistory, cutAt float64, isExpired b
 	listRows := func() []client.SettlementRow {
 		r.service = settlement.NewService(meters, records) // It has cached no sums.
 		require.NoError(t, r.service.RecordPeriod(t.Context(), r.inputs, period))
-		report, err := r.service.BuildReport(t.Context(), r.inputs, settlement.Query{Period: period, By: client.ByTrade})
+		report, err := r.service.BuildReport(
+			t.Context(),
+			r.inputs,
+			settlement.Query{Period: period, By: client.ByTrade},
+		)
 		require.NoError(t, err)
 		return report.Rows
 	}
