@@ -37,7 +37,7 @@ func TestRetentionHoldFollowsSettlement(t *testing.T) {
 	state := fleet.NewState()
 	require.Equal(t, telemetry.HoldAll(), GetRetentionHold(state))
 	state.ClusterVersion, state.Calendar.Time = 3, 9*hour
-	require.Equal(t, telemetry.TimeRange{FromUnixMilli: 9*hour - 600_000, ToUnixMilli: math.MaxInt64},
+	require.Equal(t, telemetry.TimeRange{FromUnixMilli: 9*hour - 1_200_000, ToUnixMilli: math.MaxInt64},
 		GetRetentionHold(state).Unsettled, "retention continues during an upgrade")
 	state.ClusterVersion = 4
 	require.Equal(t, telemetry.HoldAll(), GetRetentionHold(state))
@@ -48,8 +48,8 @@ func TestRetentionHoldFollowsSettlement(t *testing.T) {
 	state.ClosedMonths = commercial.ClosedMonths{{MonthClosure: commercial.MonthClosure{Month: "1970-01"}}}
 	require.Equal(t, telemetry.RetentionHold{
 		ClosedMonths: []telemetry.TimeRange{{ToUnixMilli: 31 * 24 * hour}},
-		Unsettled:    telemetry.TimeRange{FromUnixMilli: 8*hour - 300_000, ToUnixMilli: 9*hour + 300_000},
-		Awaited:      telemetry.TimeRange{FromUnixMilli: hour - 300_000, ToUnixMilli: 2*hour + 300_000},
+		Unsettled:    telemetry.TimeRange{FromUnixMilli: 8*hour - 900_000, ToUnixMilli: 9*hour + 300_000},
+		Awaited:      telemetry.TimeRange{FromUnixMilli: hour - 900_000, ToUnixMilli: 2*hour + 300_000},
 	}, GetRetentionHold(state))
 }
 

@@ -109,10 +109,10 @@ func (r *Recorder) saveProgress(ctx context.Context, update *fleet.SettlementUpd
 
 // GetRetentionHold returns the times whose readings settlement still needs.
 func GetRetentionHold(state *fleet.State) telemetry.RetentionHold {
-	// The neighbors of an interval's first and last reading lie in the adjacent intervals.
+	// The neighbor of an interval's last reading lies in the next interval.
 	widen := func(start, end fleet.UnixMilli) telemetry.TimeRange {
-		margin := telemetry.TotalInterval.Milliseconds()
-		return telemetry.TimeRange{FromUnixMilli: int64(start) - margin, ToUnixMilli: int64(end) + margin}
+		start, end = start.Add(-telemetry.MeterHistory), end.Add(telemetry.TotalInterval)
+		return telemetry.TimeRange{FromUnixMilli: int64(start), ToUnixMilli: int64(end)}
 	}
 	progress := state.GetSettlementProgress()
 	if progress.StoredUntil == 0 {

@@ -29,6 +29,7 @@ ID: settle-14
     They now count from the interval's start.
   - A register that is refreshed every 10 minutes shows energy from before the cut. Seed 220 was `complete` at -1,015 to -789 Wh,
     for a true 922 Wh. The range is now the rated power if the site's readings of the preceding 15 minutes have expired.
+    Retention held only 5 minutes before an awaited interval, which by reading has the same effect, and now holds 15.
 - **Not built:** The 5-minute totals cannot divide an interval between trades. Holding the hours of each cut keeps the whole
   fleet's readings for every site that never returns.
 - **Cost:** One more write to the telemetry log for each metering of an incomplete interval. It was not timed.
