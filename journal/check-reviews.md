@@ -246,6 +246,23 @@ By the same reader, from reading.
 | `verify` lists 100 violations that a stall can cause, and 100 others | Looser in one way. A stall can now invalidate a run with over 100 late fallbacks, of which only the first 100 are compared with it. That is never a pass, and any other violation still fails the run. |
 | Three scripts of the simulation no longer depend on their draws | Sound. No assertion changed, and one has four seeds in place of one. |
 
+## Changes from `d2376008` to `e1dd8503`, and three earlier ones
+
+By a third reader (a model), who wrote none of them, from reading.
+
+| Change | Verdict |
+| --- | --- |
+| `holdsDemandLimits` | Sound. It applies only while every claim of the scope is an award without a value, permits only an excess, and ends at the lowest power that the limits leave. Its test has three wrong behaviors. It sets `DemandLimitRise` itself, so only the seeds cover how that is computed. |
+| `measureRenewedRecharge` | Sound. It widens the range to one site's recharge, and adds nothing to a change that was counted. A recharge that goes on still fails. |
+| `innerPower` in `boundRegionalErrors` | Sound. The error is the region's measured one, up to what its order asks of its other sites, and the region's own check still judges it. |
+| A later limit or group move is a disruption of a sale | Wider than its cause, and not tightened. Like a stop, one in any scope counts, and so does a limit that is raised. It must lie within the sale, an alarm must name the sale, and `CheckRanks` bounds the power. |
+| `statedError` in the rest margin and the share limit | Sound. It is twice the stated error, which is the product's documented margin, and zero in every profile. The check of floors is unchanged. |
+| `full-inverter-keeps-commitment-pending` waits 300 s | Sound. The bug was a commitment that stays pending, and the charging needs 240 s. |
+| A share capacity of 177,904 Wh | Sound. It is exact, and its formula is in the test. |
+| The fixture of OpenADR's recovery sets `LostPeriods` | Sound. A real recovery sets them too, and no assertion changed. |
+| The API's fixture takes every lost site for a copy | No assertion was removed. No test of the API has a lost site that is not a copy, so only those of `settlement` and `telemetry` cover that. |
+| `discarded-telemetry-pays-stopped-sale` | Too loose: any negative energy passed. **Tightened.** |
+
 ## Gaps of `aedc7887` that are closed
 
 [The checks of the profile `mixed`](mixed-profile.md) run in the other profiles too, and these were tightened with them.

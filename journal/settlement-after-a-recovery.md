@@ -21,8 +21,21 @@ A step that the backup holds needs no evidence, because the new cluster holds it
 | Compare the anchors in the control state | They have sequence numbers, and no time of the site's clock. |
 
 None of these was built. The timestamps stay as they are, so exports and earnings have the shift
-(`TestKnownIssueReadingKeepsItsTimestampAfterARestoreThatLosesAStep`). A step goes unnoticed if the
-backup has no reading from its last minute, or if a second step cancels it.
+(`TestKnownIssueReadingKeepsItsTimestampAfterARestoreThatLosesAStep`).
+
+**A corrected step.** If the readings are early by just the step that the backup holds, the clocks were corrected, and calendar time
+never stepped. Settlement then reads the meters of the lost period that much earlier. The rows stay `estimated`, because two accepted
+steps leave the same readings. The first seconds after the backup, as many as the step, overlap the backup's own readings, and their
+energy stays with the trades before it. No time is shifted if the recovery has kept right timestamps from over 30 s after the backup.
+
+**An accepted step** shows as a jump between two sequence numbers, but that jump lies at the backup, whenever the step was.
+`restore-loses-step-and-moves-energy` has two sales that are one step apart. With the step after the first, that one is delivered.
+With `STEP_FIRST=1` the second is, at the same true time. Both leave the same backup and the same readings, so any estimate is wrong for
+one of them, and a fit to the requested energy cannot choose either. Only sites that saved calendar time with their readings could.
+
+**Unnoticed steps.** If the last minute shows no step, the comparison starts an hour before the backup, which then lacks the readings
+of sites that were cut off. That hour is `estimated` too. A step still goes unnoticed after a longer cut of most sites. Two steps that cancel
+each other leave the same backup and the same timestamps as none.
 
 ## The scope of a lost site
 

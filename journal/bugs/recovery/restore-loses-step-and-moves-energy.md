@@ -5,6 +5,6 @@
 - **Cause:** The readings that sites sent again were dated without knowledge of the step.
 - **Fix:** Settlement finds the step in the readings. The rows of the lost period are `estimated`, and their range is
   the rated power. See [the reasoning](../../settlement-after-a-recovery.md).
-- **Test:** `TestTradeIsEstimatedIfARecoveryHasLostAClockStep`.
+- **Tests:** `TestTradeIsEstimatedIfARecoveryHasLostAClockStep`, `TestLostStepIsFoundIfTheBackupLacksTheLastReadings`.
 - **Cost:** Metering a time before a recovery reads two pages of 9 sites, or of up to 256 if they lack readings.
-  The timestamps themselves stay wrong.
+  It does so twice if it finds no step. The timestamps and the estimate stay wrong, because no data shows the step's time.

@@ -4,5 +4,6 @@
 - **Showed as:** 2,000 Wh were `complete` at 0 Wh in [0, 0], although the clocks had been corrected.
 - **Cause:** The recovered cluster held the step again, and dated the readings that sites sent again 40 s early.
 - **Fix:** As for [a lost step](restore-loses-step-and-moves-energy.md). A step that the backup holds has that effect by itself.
-- **Test:** `TestTradeIsEstimatedIfARecoveryHasLostAClockStep`.
+  If the readings show that it was corrected, the estimate is [metered without it](../../settlement-after-a-recovery.md#a-clock-step).
+- **Tests:** `TestTradeIsEstimatedIfARecoveryHasLostAClockStep`, `TestSaleKeepsItsEnergyAfterARestoreThatRevivesACorrectedStep`.
 - **Cost:** The snapshot field `LostPeriod.HeldStep`.

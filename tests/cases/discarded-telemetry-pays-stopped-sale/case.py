@@ -38,7 +38,7 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     log(f"true energy: south {operator.get_true_energy('south')} Wh, north {operator.get_true_energy('north')} Wh")
     if sys.argv[2:] == ["restore"]:  # The backup lacks the stops.
         return int(not contains_energy(after["sale"], 0))
-    return int(after["sale"]["metered_wh"] > 50)
+    return int(abs(after["sale"]["metered_wh"]) > 50)
 
 
 run_case(main)
