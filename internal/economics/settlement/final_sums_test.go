@@ -85,3 +85,21 @@ func TestFinalSumsOfSeveralRecordsAreLoadedOnlyIfAllAreSaved(t *testing.T) {
 	}
 	requireLoaded(nil)
 }
+
+// The site has taken no reading for 10 days, so its return changes no fingerprint of the old order.
+func TestReturnOfASiteCompletesTheIntervalsThatAreNoLongerPolled(t *testing.T) {
+	f, laterStart := newFixture(t), tradeStart.Add(polledAge+48*time.Hour)
+	later := Span{Period: Period{laterStart, laterStart + intervalLength}, Power: 8_000}
+	f.inputs.Trades = append(f.inputs.Trades, Trade{Kind: KindOrder, ID: 2, Scope: fleetScope, Spans: []Span{later}})
+	isAbsent := true
+	f.inputs.Horizon = laterStart.Add(time.Hour)
+	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		if site == 0 && isAbsent {
+			*value = telemetry.MeterValue{}
+		}
+	}
+	f.recordIntervals()
+	isAbsent = false
+	f.recordIntervals()
+	f.requireResult(client.SettlementComplete, 7_200)
+}

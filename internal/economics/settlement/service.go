@@ -253,10 +253,15 @@ func (s *Service) RecordIntervals(
 	var hasTrade map[fleet.UnixMilli]bool
 	var firstErr error
 	progress := Progress{StoredUntil: end}
+	returnedSites := map[int]bool{} // They are no longer awaited in a newer interval.
+	hasReturned := func(awaited AwaitedReadings) bool { return returnedSites[awaited.Site] }
 	for start := end - intervalLength; start >= period.Start; start -= intervalLength {
+		isPolled := start >= end.Add(-polledAge)
+		if !isPolled && slices.ContainsFunc(s.recorded[start].awaited, hasReturned) {
+			delete(s.recorded, start)
+		}
 		previous, isRecorded := s.recorded[start]
 		isUnchanged := isRecorded && previous.fingerprint == detector.fingerprints[start]
-		isPolled := start >= end.Add(-polledAge)
 		if isUnchanged && (len(previous.awaited) == 0 || !isPolled) {
 			continue
 		}
@@ -272,6 +277,11 @@ func (s *Service) RecordIntervals(
 		if !isUnchanged || detector.hasArrived(inputs, previous.awaited) {
 			if err := s.recordInterval(ctx, inputs, start, hasTrade[start], detector, deadline); err != nil {
 				progress.StoredUntil, firstErr = start, cmp.Or(firstErr, err)
+			}
+			for _, awaited := range previous.awaited {
+				if !slices.Contains(s.recorded[start].awaited, awaited) {
+					returnedSites[awaited.Site] = true
+				}
 			}
 		}
 		if isPolled && len(s.recorded[start].awaited) > 0 {

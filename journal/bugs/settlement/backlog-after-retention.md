@@ -19,6 +19,7 @@ ID: settle-14
 
 - **Fix:** With the lines of an incomplete interval, the leader stores the sums of the sites whose readings are final, by segment
   and zone, and a list of the others. Once readings have expired, only those others are read, and the sums are stored again.
+  The leader polls only the last 8 days, and now also examines the older intervals of a site that returns in those.
   The record is one that aedc7887 takes for an unused continuation of a line.
 - **Tests:** `TestBacklogAfterTheRetentionIsSettled` was the expected failure. `TestBacklogAfterTheRetentionGivesTheSameEnergy`
   settles random histories on the real store, with and without the expiry. It passed with `-settlement-seeds 1000`, of which
@@ -35,5 +36,3 @@ ID: settle-14
 - **Cost:** One more write to the telemetry log for each metering of an incomplete interval. It was not timed.
 - **Left:** The stored lines stay as they are if an earlier release stored them last, or if the late sites' values exceed 100,000
   in that interval, as for 3,300 sites that are cut off together during a signal and all stay away for 7 days.
-  The leader polls only the last 8 days, so an older interval without any reading of the late site is completed by a report,
-  a new leader or the closing of its month.
