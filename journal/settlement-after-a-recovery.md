@@ -33,6 +33,9 @@ energy stays with the trades before it. No time is shifted if the recovery has k
 With `STEP_FIRST=1` the second is, at the same true time. Both leave the same backup and the same readings, so any estimate is wrong for
 one of them, and a fit to the requested energy cannot choose either. Only sites that saved calendar time with their readings could.
 
+**Earlier backlogs.** A site that was cut off before the backup sends older readings again too. Once a step is found, metering a time in the
+8 days before the backup compares each site's readings with its first after the recovery. A site whose readings have the step gets the wide range.
+
 **Unnoticed steps.** If the last minute shows no step, the comparison starts an hour before the backup, which then lacks the readings
 of sites that were cut off. That hour is `estimated` too. A step still goes unnoticed after a longer cut of most sites. Two steps that cancel
 each other leave the same backup and the same timestamps as none.

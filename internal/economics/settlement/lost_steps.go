@@ -35,6 +35,8 @@ type undatedPeriod struct {
 	Period
 	// mayRepeat is set for a step back, after which a trade has the energy of two passes.
 	mayRepeat bool
+	// step is the size of the lostStep that the readings show, or zero.
+	step time.Duration
 	// The readings that were taken in shifted are most likely dated off by shift, which is negative or zero.
 	shifted Period
 	shift   time.Duration
@@ -81,6 +83,7 @@ func (s *Service) addUndatedPeriods(ctx context.Context, inputs *Inputs, start f
 			undated.shifted, undated.shift = Period{lost.Start, lost.End.Add(-lease.Duration)}, step.size
 		}
 		undated.Start, undated.mayRepeat = undated.Start.Add(min(step.size, 0)), step.size < 0 || heldStep < 0
+		undated.step = step.size
 		inputs.undatedPeriods = append(inputs.undatedPeriods, undated)
 	}
 	return inputs, nil

@@ -227,3 +227,20 @@ func TestLostStepIsFoundIfTheBackupLacksTheLastReadings(t *testing.T) {
 	f.recordIntervals()
 	require.Equal(t, client.SettlementEstimated, f.listRows()["order-1"].Status)
 }
+
+// The order ends 10 minutes before the backup. One of three sites was cut off in it, or after it.
+func TestBacklogFromBeforeTheBackupIsEstimatedIfARecoveryHasLostAStep(t *testing.T) {
+	order := Period{tradeStart.Add(-30 * time.Minute), tradeStart.Add(-10 * time.Minute)}
+	for cutAt, expected := range map[fleet.UnixMilli]client.SettlementStatus{
+		order.Start.Add(time.Minute): client.SettlementEstimated, order.End.Add(-time.Minute): client.SettlementEstimated,
+		order.End.Add(5 * time.Minute): client.SettlementComplete,
+	} {
+		for _, step := range []time.Duration{time.Minute, -time.Minute} {
+			f := newLostStepFixture(t, 0, step, tradeStart)
+			f.inputs.Sites = append(f.inputs.Sites, f.inputs.Sites[0])
+			f.inputs.Trades[0].Spans[0].Period, f.readings[2] = order, buildReadings(cutAt, step, false)
+			f.recordIntervals()
+			require.Equal(t, expected, f.listRows()["order-1"].Status, "cut at %d ms, step %v", cutAt-tradeStart, step)
+		}
+	}
+}

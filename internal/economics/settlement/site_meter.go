@@ -115,6 +115,8 @@ type siteMeter struct {
 type meterReaders struct {
 	readMeter  telemetry.MeterReader
 	readRanges telemetry.RangeReader
+	// listReadings is set only by readMeters, and needed only for inputs with undatedPeriods.
+	listReadings func(query telemetry.ReadingQuery) (telemetry.ReadingPage, error)
 	// periods and measurements are reused memory, so each goroutine needs its own copy of the readers.
 	periods      []telemetry.TimeRange
 	measurements []measurement
@@ -137,6 +139,11 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 	readers, err := s.openReaders(ctx)
 	if err != nil {
 		return err
+	}
+	readers.listReadings = func(query telemetry.ReadingQuery) (telemetry.ReadingPage, error) {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		return s.meters.ListReadings(ctx, query)
 	}
 	copiedSites := s.meters.ListCopiedSites(inputs.lostSites)
 	var mutex sync.Mutex
@@ -218,6 +225,13 @@ func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs
 	if err != nil {
 		return siteMeter{}, err
 	}
+	var undated []undatedPeriod
+	if len(times) > 0 {
+		extent := Period{fleet.UnixMilli(calendarTimes[0]), fleet.UnixMilli(calendarTimes[len(times)-1])}
+		if undated, err = r.listUndated(query.Site, extent, inputs); err != nil {
+			return siteMeter{}, err
+		}
+	}
 	var lacksHistory bool
 	if site.omitted != nil {
 		if lacksHistory, err = r.hasExpiredHistory(query.Site, times[0]); err != nil {
@@ -234,7 +248,7 @@ func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs
 			}
 			start, end := values[ends[0]], values[ends[1]]
 			meter.measurements[index] = site.measurePeriod(period, start, end, ranges[index], horizon)
-			site.widenUndated(&meter.measurements[index], period, inputs.undatedPeriods)
+			site.widenUndated(&meter.measurements[index], period, undated)
 			if lacksHistory {
 				site.widenToRatedPower(&meter.measurements[index], period, 1)
 			}

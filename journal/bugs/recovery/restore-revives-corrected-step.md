@@ -6,4 +6,5 @@
 - **Fix:** As for [a lost step](restore-loses-step-and-moves-energy.md). A step that the backup holds has that effect by itself.
   If the readings show that it was corrected, the estimate is [metered without it](../../settlement-after-a-recovery.md#a-clock-step).
 - **Tests:** `TestTradeIsEstimatedIfARecoveryHasLostAClockStep`, `TestSaleKeepsItsEnergyAfterARestoreThatRevivesACorrectedStep`.
+- **Rerun:** 1,994 of 2,000 Wh, `estimated`.
 - **Cost:** The snapshot field `LostPeriod.HeldStep`.

@@ -24,6 +24,7 @@ ID: settle-14
 - **Tests:** `TestBacklogAfterTheRetentionIsSettled` was the expected failure. `TestBacklogAfterTheRetentionGivesTheSameEnergy`
   settles random histories on the real store, with and without the expiry. It passed with `-settlement-seeds 1000`, of which
   it skips the quarter with a clock step. Case: `tests/cases/backlog-after-the-retention-hold`.
+- **Rerun:** That case settles 1,999 of 2,000 Wh as `estimated`. At `8c6a65f9` it kept 1,409 Wh as `incomplete`.
 - **What the first version got wrong:**
   - A site trades mostly in the interval of its cut, and its own readings from before the cut expire too. So the list also
     has its register at each boundary. Those values counted from a base that a checkpoint changed, which was 12 kWh off in seed 146.
