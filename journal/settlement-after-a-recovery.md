@@ -30,7 +30,7 @@ energy stays with the trades before it. No time is shifted if the recovery has k
 
 **An accepted step** shows as a jump between two sequence numbers, but that jump lies at the backup, whenever the step was.
 `restore-loses-step-and-moves-energy` has two sales that are one step apart. With the step after the first, that one is delivered.
-With `STEP_FIRST=1` the second is, at the same true time. Both leave the same backup and the same readings, so any estimate is wrong for
+With `STEP_FIRST=1` the second is, at the same true time. Both leave the same backup and the same readings, and both runs gave 0 and 1,998 Wh. So any estimate is wrong for
 one of them, and a fit to the requested energy cannot choose either. Only sites that saved calendar time with their readings could.
 
 **Earlier backlogs.** A site that was cut off before the backup sends older readings again too. Once a step is found, metering a time in the
