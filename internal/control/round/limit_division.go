@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type limitDivision struct {
 	// renewalAt is the next time at which a described grant must be replaced. isRenewing is set if one must be now.
 	renewalAt  fleet.UnixMilli
 	isRenewing bool
+	// pausePerSite, if not zero, replaces limitPausePerSite. It gives a small group the times of a large one.
+	pausePerSite time.Duration
 }
 
 func (d *limitDivision) reset(book *allowance.Book, group *allowance.Group) {
@@ -41,10 +44,13 @@ func (d *limitDivision) run(book *allowance.Book, addGrant func(units.SiteIndex,
 	d.divider.Divide(book, d.group, d.now, d.demands, d.intervals, addGrant)
 }
 
-// getPause returns the least time between two divisions of the group.
-func (d *limitDivision) getPause() time.Duration {
-	return limitPausePerSite * time.Duration(len(d.group.Positions))
+// getPacedTime returns the time in which the grants of siteCount sites go out.
+func (d *limitDivision) getPacedTime(siteCount int) time.Duration {
+	return cmp.Or(d.pausePerSite, limitPausePerSite) * time.Duration(siteCount)
 }
+
+// getPause returns the least time between two divisions of the group.
+func (d *limitDivision) getPause() time.Duration { return d.getPacedTime(len(d.group.Positions)) }
 
 // backgroundDivision divides a large group on a copy of the book, so that no order waits for it. Rounds describe its
 // sites in slices, a goroutine divides them, and rounds propose the grants in slices. Those may be outdated, as the grants
@@ -160,7 +166,7 @@ func (l *leader) proposeGrants(view *View, command *fleet.Command) {
 	}
 	count, isFirst := min(len(b.grants), l.scaleSlice(grantedPartCount, maxGrantedFactor)), b.nextSliceAt == 0
 	command.Allowances.Grants, b.grants = append(command.Allowances.Grants, b.grants[:count]...), b.grants[count:]
-	b.nextSliceAt = view.Now.Add(limitPausePerSite * time.Duration(count))
+	b.nextSliceAt = view.Now.Add(b.division.getPacedTime(count))
 	switch {
 	case !isCurrent:
 		b.grants = nil
