@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // TCP doubles its timeout throughout a cut, so a stream with unacknowledged data stalls for about as long again.
-func TestKnownIssueSiteOfALargeFleetStoresItsBacklogBesideAStalledStream(t *testing.T) {
+func TestSiteOfALargeFleetStoresItsBacklogBesideAStalledStream(t *testing.T) {
 	const cutDuration = 50 * time.Second
 	runWatchedFleet(t, func(r *deliveryRun, sessions map[*siteHost]*connection) {
 		r.faultsEnd = r.now // The telemetry log then refuses no reading.
@@ -19,11 +17,9 @@ func TestKnownIssueSiteOfALargeFleetStoresItsBacklogBesideAStalledStream(t *test
 			session.toNode.lastArrival = r.now.Add(2 * cutDuration)
 		}
 		r.runFor(cutDuration + 30*time.Second)
-		expectedfailure.Run(t, "unconfirmed readings", func(t require.TestingT) {
-			for h := range sessions {
-				require.LessOrEqual(t, len(h.spool), 2, "unconfirmed readings of %s", h.definition.ID)
-			}
-		})
+		for h := range sessions {
+			require.LessOrEqual(t, len(h.spool), 2, "unconfirmed readings of %s", h.definition.ID)
+		}
 		r.runFor(cutDuration)
 	})
 }

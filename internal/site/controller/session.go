@@ -214,12 +214,15 @@ func (s *Site) continueBacklog() {
 
 // tickSession enforces the timeouts of the session, and retries dropped readings.
 func (s *Site) tickSession(now Time) {
-	switch current := s.session; {
-	case current == nil:
+	current := s.session
+	if current == nil {
+		return
+	}
+	switch timeout := current.upload.findExceededTimeout(now.Instant, current.isResumed); {
 	case s.isNodeSilent(now.Instant):
 		s.suspendOrAbortSession(SilenceError{current.getReceiptTimeout()})
-	case current.upload.isOverdue(now.Instant):
-		s.abortSession(fmt.Errorf("readings neither saved nor dropped within %v", uploadTimeout))
+	case timeout != 0:
+		s.abortSession(fmt.Errorf("readings neither saved nor dropped within %v", timeout))
 	default:
 		current.upload.isDeferred = now.Instant < current.upload.deferredUntil
 		s.continueBacklog()

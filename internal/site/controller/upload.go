@@ -9,8 +9,13 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// uploadTimeout is the time for which a node may leave a reading neither saved nor dropped.
-const uploadTimeout = time.Minute
+const (
+	// uploadTimeout is the time for which a node may leave a reading neither saved nor dropped.
+	uploadTimeout = time.Minute
+	// resumedBacklogTimeout replaces it for the backlog of a resumed session. A node resolves a reading within 10 s, and
+	// says so with the next Receipt. After that, the Backlog or its Receipt is in a stream that the cut has stalled.
+	resumedBacklogTimeout = 18 * time.Second
+)
 
 // upload is the telemetry flow control of one connection (T3).
 type upload struct {
@@ -57,9 +62,20 @@ func (u *upload) listLiveRanges() []wire.SequenceRange {
 	return ranges
 }
 
-func (u *upload) isOverdue(now units.Instant) bool {
-	return len(u.live) > 0 && now.Sub(u.live[0].sentAt) > uploadTimeout ||
-		len(u.backlog) > 0 && now.Sub(u.backlog[0].sentAt) > uploadTimeout
+// findExceededTimeout returns the timeout that an unresolved reading has exceeded, or 0.
+func (u *upload) findExceededTimeout(now units.Instant, isResumed bool) time.Duration {
+	backlogTimeout := uploadTimeout
+	if isResumed {
+		backlogTimeout = resumedBacklogTimeout
+	}
+	switch {
+	case len(u.backlog) > 0 && now.Sub(u.backlog[0].sentAt) > backlogTimeout:
+		return backlogTimeout
+	case len(u.live) > 0 && now.Sub(u.live[0].sentAt) > uploadTimeout:
+		return uploadTimeout
+	default:
+		return 0
+	}
 }
 
 // handleLoad notes the result of Spool.LoadBacklog. The caller sends the readings.
