@@ -2,7 +2,7 @@
 # It needs make build-synthetic. See journal/large-limits.md.
 name: synthetic-limit-250000
 seed: 12
-duration: 60s
+duration: 45s
 warm_up: 5s
 gateways: 12
 commitment_mwh: 37500
@@ -15,4 +15,4 @@ network: {round_trip: 100ms, jitter: 50ms, replica_round_trip: 20ms}
 load:
   orders: {per_second: 1, power_mw: [-8000, 10000]}
 events:
-  - {at: 10s, action: limit, percent: 15, for: 40s}
+  - {at: 5s, action: limit, percent: 15, for: 35s}

@@ -42,7 +42,11 @@ type Divider struct {
 	short []int
 	// requested holds the highest power that a movable site has in each tier.
 	requested [tierCount]Powers
+	isMoving  bool
 }
+
+// IsMoving reports whether the newest division may lower allowances in order to raise others in the next one.
+func (d *Divider) IsMoving() bool { return d.isMoving }
 
 type dividedSite struct {
 	*Demand
@@ -77,7 +81,7 @@ func (d *Divider) Divide(
 	book *Book, group *Group, now units.UnixMilli, demands []Demand, intervals []Interval,
 	addGrant func(units.SiteIndex, Grant),
 ) {
-	d.counter, d.group = book.NewCounter(now), group
+	d.counter, d.group, d.isMoving = book.NewCounter(now), group, false
 	d.sites = slices.Grow(d.sites[:0], len(book.Rows))[:len(book.Rows)]
 	d.rows = slices.Grow(d.rows[:0], len(book.Rows))[:len(book.Rows)]
 	d.budgets = slices.Grow(d.budgets[:0], len(book.Limits))[:len(book.Limits)]
@@ -203,6 +207,7 @@ func (d *Divider) permitLowerings(index int) {
 			mustMove = mustMove || gain[direction]*gainDivisor > desired.Leased[direction]
 		}
 		if mustMove {
+			d.isMoving = d.isMoving || !isExceeded
 			for site := range sites {
 				isSmall := (site.kept.Leased[direction]-site.desired.Leased[direction])*repeatDivisor < site.rated
 				site.mayLower[direction] = site.mayLower[direction] || isExceeded || !isSmall || !site.isConfirming

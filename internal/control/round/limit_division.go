@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -18,6 +19,12 @@ const (
 	// A late leader's rounds are up to a second apart. Its slices then grow by these factors, so that a limit is not late too.
 	maxDescribedFactor = 2
 	maxGrantedFactor   = 4
+	// movePauseDivisor shortens the pause between the lowerings and the raises of a move, in which no site has that power.
+	movePauseDivisor = 4
+	// A paced move waits for the slices and the pause of the previous division, and then for its own slices.
+	pausesPerMove = 3
+	// The grants of a division are sorted if they take minSortedTime to go out.
+	minSortedTime = 250 * time.Millisecond
 )
 
 // limitDivision holds the inputs of the division of one group. It reuses its memory.
@@ -52,6 +59,11 @@ func (d *limitDivision) getPacedTime(siteCount int) time.Duration {
 // getPause returns the least time between two divisions of the group.
 func (d *limitDivision) getPause() time.Duration { return d.getPacedTime(len(d.group.Positions)) }
 
+// getPacedMoveTime returns what the pacing adds to the time in which an allowance moves. It is 0 up to 16,000 sites.
+func (d *limitDivision) getPacedMoveTime() time.Duration {
+	return (pausesPerMove * d.getPause()).Round(time.Second)
+}
+
 // backgroundDivision divides a large group on a copy of the book, so that no order waits for it. Rounds describe its
 // sites in slices, a goroutine divides them, and rounds propose the grants in slices. Those may be outdated, as the grants
 // of any entry may. They are saved only as far as the limits then permit (G2).
@@ -72,6 +84,8 @@ type backgroundDivision struct {
 	deadline units.Instant
 	// nextSliceAt paces the rest of grants.
 	nextSliceAt units.Instant
+	// isPauseShort is set if the newest division with grants has shortened its pause. The next one then does not.
+	isPauseShort bool
 	// roundAt is the time of the newest round, and roundInterval the time since the one before.
 	roundAt       units.Instant
 	roundInterval time.Duration
@@ -119,7 +133,25 @@ func (l *leader) continueDescription(view *View, command *fleet.Command) {
 	go func() {
 		defer close(done)
 		b.division.run(&b.book, b.grants.Add)
+		b.sortGrants()
 	}()
+}
+
+// sortGrants puts the largest changes first, so that the first slices move most of the power. Changes within a factor
+// of two keep their order.
+func (b *backgroundDivision) sortGrants() {
+	if b.division.getPacedTime(len(b.grants)) < minSortedTime {
+		return
+	}
+	var byBitCount [65]fleet.SiteValues[allowance.Grant]
+	for _, grant := range b.grants {
+		previous, next := b.book.FindRow(grant.Site).Current.GetUsable(b.division.now), grant.Value.Leased
+		change := previous.Subtract(next).Max(next.Subtract(previous))
+		bitCount := bits.Len64(uint64(max(change[allowance.Discharge], change[allowance.Charge])))
+		byBitCount[bitCount] = append(byBitCount[bitCount], grant)
+	}
+	slices.Reverse(byBitCount[:])
+	b.grants = slices.Concat(byBitCount[:]...)
 }
 
 // confirmAllowance saves the confirmation of a site between two divisions of its group, if those are seconds apart.
@@ -172,5 +204,11 @@ func (l *leader) proposeGrants(view *View, command *fleet.Command) {
 		b.grants = nil
 	case isPaced && !isFirst: // The sites confirm the last slice before the next division.
 		state.groups[b.groupIndex] = b.division.getNextTimes(view)
+	}
+	if isCurrent && len(b.grants) == 0 {
+		if b.isPauseShort = !b.isPauseShort && b.division.divider.IsMoving(); b.isPauseShort {
+			timing := &state.groups[b.groupIndex] // The confirmations make it due.
+			timing.earliestAt = min(timing.earliestAt, view.Now.Add(b.division.getPause()/movePauseDivisor))
+		}
 	}
 }

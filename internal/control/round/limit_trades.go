@@ -306,7 +306,7 @@ func (l *leader) listLimitedZones(division *limitDivision) (zones []limitedZone,
 			moveTime = inverterMoveTime
 		}
 	}
-	return zones, moveTime
+	return zones, moveTime + division.getPacedMoveTime()
 }
 
 // listLimitedIntervals returns the trades that the sites of division take part in. It follows describeLimitedSite.
