@@ -121,3 +121,21 @@ func TestLargeLimitSurvivesAnEventInItsFirstDivision(t *testing.T) {
 		})
 	}
 }
+
+func TestLargestChangesOfAPacedDivisionGoOutFirst(t *testing.T) {
+	f := newPacedFleet(t)
+	f.assertOutcome(newFleetLimit(pacedLimit), "")
+	f.advanceTime(2 * pacedPause)
+	background := &backgroundDivision{book: f.State.Limits}
+	background.division.pausePerSite = f.leader.limits.background.division.pausePerSite
+	for site := range units.SiteIndex(len(f.sites)) {
+		powers := f.getAllowance(site)
+		powers[allowance.Charge] += map[units.SiteIndex]units.Watts{7: -5000, 100: 20_000}[site] + 100
+		background.grants.Add(site, allowance.Grant{Leased: powers})
+	}
+	background.sortGrants()
+	require.Len(t, background.grants, len(f.sites))
+	for index, expected := range []units.SiteIndex{100, 7, 0, 1} {
+		require.Equal(t, expected, background.grants[index].Site)
+	}
+}
