@@ -2,7 +2,7 @@
 # lasts. See journal/returning-sites.md.
 name: stalled-streams
 seed: 12
-duration: 78s
+duration: 104s
 warm_up: 2s
 gateways: 2
 commitment_mwh: 1350

@@ -180,3 +180,25 @@ Its gateways need more CPU time, and so have less for the return. One later pair
 The backoff by the age of a search needs over seven nodes, so these runs do not judge it.
 
 At 250,000 real sites and 6a3138b5, one run had all sites leased 49 s after their start, and 6.3 s after the cut, with the last backlog after 29 s. d5ba740b took 19.5 s in another scenario, with smaller site machines. That run's site machines had six cores, and each gateway two.
+
+## Late backlogs
+
+At 250,000 real sites, the last backlog took 29, 60 and 86 s, against 15 to 22 s at aedc7887.
+
+**The first 23 s are a trade-off, which stays.** The return is spread over 3 s, and the backlogs follow 5 to 20 s later, so that they delay no lease. Each further suspension starts that delay again.
+
+The rest fits a stalled stream. A Backlog that is written just after a cut has begun stalls the site's direction, and a Receipt can land in the node's stalled direction. The site gave up after 60 s, and 23 + 60 s is about the worst run.
+Those runs kept no history, so that is inferred. `benchmarks/stalled-streams.yaml` shows the first case with 9,000 real sites. One cut and a pause of a gateway did not: that run took 13 s.
+
+| Option | Outcome |
+| --- | --- |
+| Replace the session after 18 s without an answer | Chosen. A node resolves each reading within 10 s, also in an overload, so a working stream causes no handshake. |
+| Send the backlog again after 5 s | Reasoned only. It is faster for a lost Receipt, but useless in the site's direction, and multiplies the backlogs of a late node. |
+| End the suspension if a Backlog is unanswered | Reasoned only. That site then needs a handshake before its lease. |
+
+| Three alternating runs of 104 s, on four cores | Before | After |
+| --- | --- | --- |
+| Last backlog, s | 57.1, 56.8, 56.0 | 29.1, 29.7, 29.9 |
+| Last lease, s | 3.1, 2.7, 1.7 | 2.8, 2.8, 4.3 |
+
+The host starved the last run, which is invalid. At 12,000 sites for each gateway, such a site should now take up to about 43 s. That has not run.

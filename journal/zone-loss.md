@@ -39,4 +39,6 @@ With those changes, at 6a3138b5, at least 38,000 sites still fell back when the 
 | With all three | 0, 0, 4 | 2.9, 2.1, 1.4 |
 
 **This fleet does not reproduce the failure of aedc7887, which does better here.** Its sites probably spread over the two voters, which are half of the remaining nodes, and would be an eighth at 250,000.
-The last two changes have not run at that size.
+
+All three changes ran at that size with 68ca770d, and [at least 12,000 sites fell back](slow-hosts-runs.md#operations-6a3138b5). The fleet's status shows about 4,000 returns a second, or 300 at each remaining gateway, and the leases needed about 350.
+The gateway whose log was kept reached its 18,976 connections 8 s after the takeover, and later let waiting ones expire. It has no profile, so whether its CPU time or its pacing set that rate is unknown, and no test bounds it.
