@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -100,5 +101,34 @@ func TestFinalStepAfterAStepWithALapseIsCountedWithoutItsAcknowledgement(t *test
 		f.setCut(cutRegionSize, true)
 		f.advanceTime(10 * time.Second)
 		require.Equal(t, setpoint, f.leader.dispatch.inputs[0].power, "counted power, %t", isFirstStepAcknowledged)
+	}
+}
+
+// The site acknowledges a step leadTime before the region's last status. The round trip is 200 ms.
+func TestKnownIssueStepWhoseConfirmationARegionalCutHasLostIsCountedAsLapsed(t *testing.T) {
+	const lapsePower, lapseDelay = -45 * units.Kilowatt, 1500 * time.Millisecond
+	for leadTime, isLost := range map[time.Duration]bool{40 * time.Millisecond: true, 160 * time.Millisecond: false} {
+		f := newStaggeredFleet(t)
+		f.sendStatus(0, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
+		f.sites[0].isCut = true
+		statement := &f.Contacts.Records[0].Status.Statement
+		stepPower := statement.Power.Initial
+		statement.IsInDoubt, statement.PowerAfterLapse = true, lease.Timetable{Initial: stepPower}
+		statement.PowerAfterLapse.SetPowerFrom(lapseDelay, lapsePower)
+		f.now = f.now.Add(leadTime)
+		f.sendStatus(1, func(*wire.Status) {})
+		f.setCut(cutRegionSize, true)
+		f.advanceTime(time.Second)
+		require.Equal(t, stepPower, f.leader.dispatch.inputs[0].power, "counted power before the lapse")
+		f.advanceTime(time.Second)
+		if !isLost {
+			require.Equal(t, stepPower, f.leader.dispatch.inputs[0].power, "counted power after a confirmation")
+			continue
+		}
+		expectedfailure.Run(t, "after the lapse", func(t require.TestingT) {
+			require.Equal(t, lapsePower, f.leader.dispatch.inputs[0].power, "counted power after the lapse")
+		})
+		f.advanceTime(lease.ContactDuration)
+		require.Zero(t, f.leader.dispatch.inputs[0].power, "counted power after the lease")
 	}
 }
