@@ -53,7 +53,8 @@ func (r appliedRound) findSetpoints(index units.SiteIndex) (setpoints lease.Time
 	return setpoints, exists
 }
 
-// deliveredEnvelope is an envelope that probably reached a site, although a cut has lost its acknowledgement.
+// deliveredEnvelope is what a site probably follows in place of its statement: an envelope whose acknowledgement a cut
+// has lost, or the lapse of a step whose confirmation it has lost.
 type deliveredEnvelope struct {
 	// setpoints have their origin at the Unix epoch.
 	setpoints lease.Timetable
@@ -62,12 +63,11 @@ type deliveredEnvelope struct {
 }
 
 // findDeliveredEnvelope returns the newest unacknowledged envelope that left for a site by passedUntil. After a step
-// that lapses, the site returns to the setpoints before that step, unless a final one follows. A step that the site
-// has acknowledged counts as confirmed, as in its statement.
+// that lapses, the site returns to the setpoints before that step, unless a final one follows. lapse is that of the
+// acknowledged step.
 func (r recentRounds) findDeliveredEnvelope(
-	index units.SiteIndex, record *contact.StatusRecord, passedUntil units.Instant,
+	index units.SiteIndex, record *contact.StatusRecord, lapse fleet.LapseKind, passedUntil units.Instant,
 ) (envelope deliveredEnvelope, exists bool) {
-	lapse := fleet.LapseNever
 	for _, round := range r {
 		if !record.Status.Version.Before(round.version) {
 			continue
@@ -96,10 +96,10 @@ func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[uni
 		lastSampledAt = max(lastSampledAt, view.Records[index].SampledAt)
 	}
 	for _, index := range region.sites {
-		record := &view.Records[index]
+		record, status := &view.Records[index], &view.Records[index].Status
 		// Most sites have acknowledged their newest envelope, and need no search of the rounds.
 		if cutAt.Sub(record.ReceivedAt) > lease.ReportInterval || l.isProlonged(index) ||
-			!record.Status.Version.Before(l.State.Sites[index].Version) ||
+			!status.Version.Before(l.State.Sites[index].Version) && !status.Statement.IsInDoubt ||
 			region.contact.downlink.hasFailedBefore(cutAt, record.GetAnswerTimeout()) {
 			continue
 		}
@@ -107,7 +107,15 @@ func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[uni
 		// round trip before cutAt, and as long after lastSampledAt. A delay of the status moves only cutAt.
 		delay := record.GetRoundTrip() / 2
 		passedUntil := min(cutAt.Add(-delay), lastSampledAt.Add(delay)).Add(region.getReportGap() / 2)
-		envelope, exists := l.recentRounds.findDeliveredEnvelope(index, record, passedUntil)
+		lapse := fleet.LapseNever
+		// A node confirms a step when its answer arrives, and a report may follow that answer.
+		confirmedAt := min(record.ReceivedAt, record.ContactAt.Add(record.GetRoundTrip()))
+		if status.Statement.IsInDoubt && confirmedAt > passedUntil {
+			origin := time.Duration(view.Time.UnixNano()) + record.ConvertSiteInstant(status.SampledAt).Sub(view.Now)
+			setpoints := status.Statement.PowerAfterLapse.MoveOrigin(-origin.Round(time.Millisecond))
+			lapse, delivered[index] = fleet.LapseUnlessConfirmed, deliveredEnvelope{setpoints, status.Sequence}
+		}
+		envelope, exists := l.recentRounds.findDeliveredEnvelope(index, record, lapse, passedUntil)
 		if exists && canFollowSetpoints(view, index, &envelope.setpoints) {
 			delivered[index] = envelope
 		}

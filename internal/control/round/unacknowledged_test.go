@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -104,18 +103,21 @@ func TestFinalStepAfterAStepWithALapseIsCountedWithoutItsAcknowledgement(t *test
 	}
 }
 
-// The site acknowledges a step leadTime before the region's last status. The round trip is 200 ms.
-func TestKnownIssueStepWhoseConfirmationARegionalCutHasLostIsCountedAsLapsed(t *testing.T) {
+// The site's last status precedes the region's by 40 ms, and follows its acknowledgement of a step by reportDelay.
+// The round trip is 200 ms.
+func TestStepWhoseConfirmationARegionalCutHasLostIsCountedAsLapsed(t *testing.T) {
 	const lapsePower, lapseDelay = -45 * units.Kilowatt, 1500 * time.Millisecond
-	for leadTime, isLost := range map[time.Duration]bool{40 * time.Millisecond: true, 160 * time.Millisecond: false} {
+	for reportDelay, isLost := range map[time.Duration]bool{0: true, 120 * time.Millisecond: false} {
 		f := newStaggeredFleet(t)
 		f.sendStatus(0, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
 		f.sites[0].isCut = true
-		statement := &f.Contacts.Records[0].Status.Statement
+		record := &f.Contacts.Records[0]
+		record.ContactAt = f.now.Add(-reportDelay - record.GetRoundTrip())
+		statement := &record.Status.Statement
 		stepPower := statement.Power.Initial
 		statement.IsInDoubt, statement.PowerAfterLapse = true, lease.Timetable{Initial: stepPower}
 		statement.PowerAfterLapse.SetPowerFrom(lapseDelay, lapsePower)
-		f.now = f.now.Add(leadTime)
+		f.now = f.now.Add(40 * time.Millisecond)
 		f.sendStatus(1, func(*wire.Status) {})
 		f.setCut(cutRegionSize, true)
 		f.advanceTime(time.Second)
@@ -125,9 +127,7 @@ func TestKnownIssueStepWhoseConfirmationARegionalCutHasLostIsCountedAsLapsed(t *
 			require.Equal(t, stepPower, f.leader.dispatch.inputs[0].power, "counted power after a confirmation")
 			continue
 		}
-		expectedfailure.Run(t, "after the lapse", func(t require.TestingT) {
-			require.Equal(t, lapsePower, f.leader.dispatch.inputs[0].power, "counted power after the lapse")
-		})
+		require.Equal(t, lapsePower, f.leader.dispatch.inputs[0].power, "counted power after the lapse")
 		f.advanceTime(lease.ContactDuration)
 		require.Zero(t, f.leader.dispatch.inputs[0].power, "counted power after the lease")
 	}
