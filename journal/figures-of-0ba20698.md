@@ -38,4 +38,4 @@ That seed, 7304, then ran six more times for each build, six runs at once on 5 c
 That makes 3 of 7 runs against none of 7. An order is sent at about 8.27 s, and both slow runs had their cut 10 to 30 ms later. Their first excuses were `unknown_outcome`
 and, in one, `receipt_in_transit`, and the error ended about when the cut sites' leases did. The guess is that the new leader counts those sites at a wrong setpoint
 until then. The release had one cut at that time and settled, so a regression is likely but not proven. To confirm it, fix the cut at 8.28 s for both builds.
-[That showed no regression](bugs/dispatch/crash-and-cut-after-a-step.md), but two older causes.
+[That showed no regression](bugs/dispatch/crash-and-cut-after-a-step.md), but three older causes.
