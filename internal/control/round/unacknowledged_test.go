@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -131,4 +132,22 @@ func TestStepWhoseConfirmationARegionalCutHasLostIsCountedAsLapsed(t *testing.T)
 		f.advanceTime(lease.ContactDuration)
 		require.Zero(t, f.leader.dispatch.inputs[0].power, "counted power after the lease")
 	}
+}
+
+// On a link that is fast beside the gap between reports, the acknowledgement would have been the region's last status.
+func TestKnownIssueEnvelopeThatFollowsTheLastStatusOfAFastRegionIsNotCounted(t *testing.T) {
+	f := newStaggeredFleet(t)
+	f.sites[0].roundTrip, f.sites[1].roundTrip = time.Millisecond, time.Millisecond
+	f.sendStatus(0, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
+	f.sendStatus(1, func(*wire.Status) {})
+	f.setCut(cutRegionSize, true)
+	expected := f.sites[0].status.Power
+	f.now = f.now.Add(2 * time.Millisecond)
+	command := newCommand(fleet.KindDispatch, f.GetView(f.getTime()))
+	command.Setpoints.Add(0, expected+units.Kilowatt)
+	f.commitCommand(command)
+	f.advanceTime(10 * time.Second)
+	expectedfailure.Run(t, "counted power", func(t require.TestingT) {
+		require.Equal(t, expected, f.leader.dispatch.inputs[0].power, "counted power")
+	})
 }
