@@ -105,8 +105,9 @@ func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[uni
 		}
 		// An envelope has passed a cut in mid-path if it left before the region's last status did. That was half a
 		// round trip before cutAt, and as long after lastSampledAt. A delay of the status moves only cutAt.
+		// The cut follows by half a gap between reports, but precedes the acknowledgement.
 		delay := record.GetRoundTrip() / 2
-		passedUntil := min(cutAt.Add(-delay), lastSampledAt.Add(delay)).Add(region.getReportGap() / 2)
+		passedUntil := min(cutAt.Add(-delay), lastSampledAt.Add(delay)).Add(min(region.getReportGap()/2, delay))
 		lapse := fleet.LapseNever
 		// A node confirms a step when its answer arrives, and a report may follow that answer.
 		confirmedAt := min(record.ReceivedAt, record.ContactAt.Add(record.GetRoundTrip()))

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -135,7 +134,7 @@ func TestStepWhoseConfirmationARegionalCutHasLostIsCountedAsLapsed(t *testing.T)
 }
 
 // On a link that is fast beside the gap between reports, the acknowledgement would have been the region's last status.
-func TestKnownIssueEnvelopeThatFollowsTheLastStatusOfAFastRegionIsNotCounted(t *testing.T) {
+func TestEnvelopeThatFollowsTheLastStatusOfAFastRegionIsNotCounted(t *testing.T) {
 	f := newStaggeredFleet(t)
 	f.sites[0].roundTrip, f.sites[1].roundTrip = time.Millisecond, time.Millisecond
 	f.sendStatus(0, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
@@ -147,7 +146,5 @@ func TestKnownIssueEnvelopeThatFollowsTheLastStatusOfAFastRegionIsNotCounted(t *
 	command.Setpoints.Add(0, expected+units.Kilowatt)
 	f.commitCommand(command)
 	f.advanceTime(10 * time.Second)
-	expectedfailure.Run(t, "counted power", func(t require.TestingT) {
-		require.Equal(t, expected, f.leader.dispatch.inputs[0].power, "counted power")
-	})
+	require.Equal(t, expected, f.leader.dispatch.inputs[0].power, "counted power")
 }

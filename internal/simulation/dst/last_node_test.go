@@ -6,12 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
 // The first TCP connection after a silence makes a site wait for its suspended session, whose node is still cut off.
-func TestKnownIssueSiteOfALargeFleetKeepsItsLeaseAtTheOnlyNodeThatItCanReach(t *testing.T) {
+func TestSiteOfALargeFleetKeepsItsLeaseAtTheOnlyNodeThatItCanReach(t *testing.T) {
 	const nodeCount, siteCount = 8, 24
 	profile := Profile{MaxChargeTime: 2 * time.Hour, HasLargeFleetRules: true}
 	summary, err := runScript(profile, 0, nil, func(s *simulation) {
@@ -29,7 +28,5 @@ func TestKnownIssueSiteOfALargeFleetKeepsItsLeaseAtTheOnlyNodeThatItCanReach(t *
 		s.runFor(lease.Duration)
 	})
 	require.NoError(t, err)
-	expectedfailure.Run(t, "sites in fallback", func(t require.TestingT) {
-		require.Zero(t, summary.Counts["fallback"], "sites in fallback")
-	})
+	require.Zero(t, summary.Counts["fallback"], "sites in fallback")
 }

@@ -169,7 +169,7 @@ func (d *Dialer) HandleConnect(now controller.Time, link *Link) {
 	if link.isAssigned {
 		d.previous.lostAt = 0
 	}
-	if !d.requestResumption(now.Instant) {
+	if !d.requestResumption(now.Instant, link) {
 		d.returnToPreviousNode(now.Instant, link)
 	}
 }

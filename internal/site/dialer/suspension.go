@@ -92,8 +92,8 @@ func (d *Dialer) continueSuspension(now units.Instant) {
 }
 
 // requestResumption follows each TCP connection of the search, which shows that the site's own link works. After an
-// outage of that link, it cancels the attempts once, and returns true.
-func (d *Dialer) requestResumption(now units.Instant) (isWaiting bool) {
+// outage of that link, it cancels the attempts once, and returns true. The search then continues at the node of link.
+func (d *Dialer) requestResumption(now units.Instant, link *Link) (isWaiting bool) {
 	state := &d.suspension
 	if state.link == nil {
 		return false
@@ -104,6 +104,7 @@ func (d *Dialer) requestResumption(now units.Instant) (isWaiting bool) {
 		return false
 	}
 	d.cancelAttempts(func(*Link) bool { return true })
+	d.schedule.setNextAttempt(now, link.NodeIndex)
 	state.outage.earliestAttemptAt = 0
 	state.hasWaited, d.nextAttemptAt = true, now.Add(resumptionTimeout)
 	return true

@@ -34,5 +34,8 @@ After an isolated step, 36 cuts from 40 to 250 ms had a summed error of 73% of t
 leader hears the same in both cases. That took about 25 ms in virtual time, and takes longer on a busy machine. The order is then not shown as missed, because its range contains the target. `TestRangeCoversAStepJustBeforeACrashAndACut`
 checks that the range also contains the true power.
 
+**A regression of the fix.** An independent tester (a model) saw that half a gap can exceed a fast link's round trip, so that an envelope which followed the cut counted as delivered. It is now at most half a round trip
+(`TestEnvelopeThatFollowsTheLastStatusOfAFastRegionIsNotCounted`). The figures above precede that bound, which does not affect their links.
+
 **Tried.** Dating the cut only by the sites' clock offsets was 20 to 50 ms early, because clocks that drift by 1% narrow those estimates too far. The bound by send times without the half gap raised the summed error of
 30 cuts of 90 sites from 62 to 92% of the rating. With it the sum is 62% again, so that bound gains nothing in so small a region. The actual gap to the first missing report did no better than the mean gap.
