@@ -95,11 +95,13 @@ func (s *State) ListRaisedBases(change *Change) iter.Seq2[units.SiteIndex, units
 				}
 			}
 		}
-		if change.StartRaise == nil {
+		var raise Raise
+		if request := change.StartRaise; request != nil {
+			raise.Reserve = request.Reserve
+			raise.Sites, _ = (&transaction{State: s}).selectRaiseSites(request) // Apply repeats a refusal.
+		} else if change.SetSettings == nil {
 			return
 		}
-		raise := Raise{Reserve: change.StartRaise.Reserve}
-		raise.Sites, _ = (&transaction{State: s}).selectRaiseSites(change.StartRaise) // Apply repeats a refusal.
 		for site := range units.SiteIndex(len(s.Sites)) {
 			if !yield(site, s.getHighestTarget(&raise, site)) {
 				return

@@ -100,5 +100,11 @@ func TestRaiseCountsTheErrorMarginOfARaisedSiteOnce(t *testing.T) {
 		commitment := testRegionSize*row.GetReserveLimit(f.State.Ledger.Policy.Accounting) + excess
 		f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: &commitment}}, "")
 		f.assertOutcome(fleet.Change{StartRaise: raise}, expected)
+		if expected == "" {
+			change := fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(commitment + 500)}}
+			f.assertOutcome(change, "")
+			change.SetSettings = &fleet.SettingsUpdate{Commitment: new(commitment + 2_000)}
+			f.assertOutcome(change, fleet.RefusedCapacity)
+		}
 	}
 }

@@ -14,3 +14,4 @@
   `drained-inverter-strands-allowance` 179.7 of 180 kW.
 - **Cost.** A drained battery rests one measurement error nearer to its floor, and still a guard band above the one that protects it. Simulated batteries behave as before.
   The first version [misbehaved with a coarse or noisy charge](rest-level-on-a-coarse-or-noisy-charge.md).
+- **Setup of the cases.** Two of them wait longer for the sites to rest than the tester's scripts did, because the sites now charge further at rated power. Their verdicts are unchanged.

@@ -27,7 +27,7 @@ def check_case(binary_directory: Path, is_control: bool) -> str:
         origin_s = time.time()
         cluster.run_setup_command("commitment", "set", "14kWh")
         time.sleep(20)
-        wait_until(lambda: abs(compute_true_energy_wh(sites, time.time() - 20, time.time())) < 2, 200, "the sites rest")
+        wait_until(lambda: abs(compute_true_energy_wh(sites, time.time() - 20, time.time())) < 2, 300, "the sites rest")
         status = " ".join(cluster.run_command("status").output.split())
         if "Commitment 14.0 kWh, enforced Callable 14.0 kWh" not in status:
             raise SetupError("the commitment is not enforced and callable")
