@@ -115,6 +115,7 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 		failures = append(
 			failures,
 			f.findNewShortfall(removePurchaseMargin(before), removePurchaseMargin(after), adverse),
+			f.findRechargeBeyondBase(request, before, after, variant),
 		)
 	}
 	if after.Has(position.KindCall) && after.HasSoldCharge() {

@@ -146,12 +146,13 @@ func (f *Fleet) divideAwards(
 	}
 	// An inner scope has fewer sites to choose from.
 	slices.SortStableFunc(holds.awards, func(x, y awardParts) int { return cmp.Compare(y.claim.Scope, x.claim.Scope) })
+	getHoldLimits := f.excludeRecharges(slots, getLimits)
 	for index := range holds.awards {
 		award := &holds.awards[index]
 		award.selectCohorts(f.Supply)
 		award.setKeptPowers(slots)
-		holds.setFractions(award, f, slots, getLimits, caps)
-		holds.addAward(award, getLimits)
+		holds.setFractions(award, f, slots, getHoldLimits, caps)
+		holds.addAward(award, getHoldLimits)
 	}
 	holds.setKept(f.Supply, slots, getLimits)
 	return holds

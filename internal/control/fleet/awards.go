@@ -188,18 +188,25 @@ func (a *Award) ListCapacityClaims(intervals []AwardInterval) (claims []position
 	return claims
 }
 
-// appendClaims appends what the open awards hold from now on, and their bases as far as those are fixed. The Power of a
-// base leaves out its restoration, which like the signal only moves the award's own energy.
+// ListBaseClaims returns a claim for each of bases. Its Power leaves out the restoration, which like the signal only moves
+// the award's own energy.
+func (a *Award) ListBaseClaims(bases []AwardBase) (claims []position.Claim) {
+	for _, base := range bases {
+		claims = append(claims, position.Claim{
+			Kind: position.KindAward, ID: uint64(a.ID), Scope: a.Scope, Start: base.Start, End: base.End,
+			Power: base.Plans, Capacity: position.Capacity{Restoration: base.Restoration},
+		})
+	}
+	return claims
+}
+
+// appendClaims appends what the open awards hold from now on, and their bases as far as those are fixed.
 func (b *AwardBook) appendClaims(claims []position.Claim, now UnixMilli) []position.Claim {
 	for index := range b.Open {
 		award := &b.Open[index]
 		claims = append(claims, award.ListCapacityClaims(award.ListRemaining(now))...)
-		for _, base := range award.ListBases(max(now, award.DeliveredUntil), award.GetFixedEnd(now)) {
-			claims = append(claims, position.Claim{
-				Kind: position.KindAward, ID: uint64(award.ID), Scope: award.Scope, Start: base.Start, End: base.End,
-				Power: base.Plans, Capacity: position.Capacity{Restoration: base.Restoration},
-			})
-		}
+		bases := award.ListBases(max(now, award.DeliveredUntil), award.GetFixedEnd(now))
+		claims = append(claims, award.ListBaseClaims(bases)...)
 	}
 	return claims
 }

@@ -15,7 +15,6 @@ type knownFailure struct {
 
 // The causes are in journal/failing-seeds.md.
 var knownFailures = []knownFailure{
-	{Mixed.Name, 16, "award 1 missed its signal"},
 	{Day.Name, 0, "expected 0.062 MW, actual 0.061 MW"},
 	{Groups.Name, 10, "region region-0 was off a feasible target"},
 }
