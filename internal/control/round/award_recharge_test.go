@@ -43,9 +43,11 @@ func TestAwardThatOtherSitesCanHoldFollowsItsSignalBesideARecharge(t *testing.T)
 // Site 0 could hold the award, but not offset the other two, whose recharges end within the first base.
 func TestAwardIsRefusedIfARechargeExceedsItsBase(t *testing.T) {
 	t.Parallel()
-	m := newRechargingModel(t)
+	m := newUncommittedModel(20_000)
+	m.submitChange(newRaiseChange(90, m.getTime().Wall, time.Hour))
+	m.runFor(15 * time.Second)
 	for index, energy := range []float64{10_000, -5000, -5000} {
-		m.sites[index].chargeWh = float64(m.sites[index].Capacity)*0.9 + energy
+		m.sites[index].chargeWh = float64(m.sites[index].status.RestLevel) + energy
 	}
 	m.runFor(3 * time.Second)
 	interval := m.newAwardInterval(0, 5*time.Minute, 0, testAwardPower/10)
