@@ -17,10 +17,57 @@ type SharedLimit struct {
 	Held allowance.Powers
 	// RatedPower is that of the sites that share the rest.
 	RatedPower units.Watts
-	// Until ForcedUntil, some of those need Forced for their import or export limits, which is more than their part.
-	// ForcedRatedPower is their rated power.
+	// Some of those need more than their part for their import or export limits. ForcedRatedPower is their rated power.
+	// Their present need is Forced, which counts until ForcedUntil. LaterForced is nil, or holds their expected need.
 	Forced, ForcedRatedPower allowance.Powers
 	ForcedUntil              fleet.UnixMilli
+	LaterForced              *ForcedPowers
+}
+
+// ForcedPowers holds the power that import or export limits need in each quarter hour. It is indexed by FindOutlookSlot.
+type ForcedPowers [OutlookSlotCount]allowance.Powers
+
+// ForecastForcedPowers sets powers to the need of s, and returns the highest. Without a forecast its present load lasts,
+// as in the plan. It leaves powers unchanged if s has no meter limit.
+func (s *Site) ForecastForcedPowers(powers *ForcedPowers) (highest allowance.Powers) {
+	if !s.Import.IsSet && !s.Export.IsSet {
+		return highest
+	}
+	for slot := range powers {
+		load, needed := s.Load, allowance.Powers{}
+		if s.Outlook != nil {
+			load = units.Watts(convertKilo(s.Outlook.getValue(fieldLoad, slot)))
+		}
+		if s.Import.IsSet {
+			needed[allowance.Discharge] = min(max(load-s.Import.Power, 0), max(s.Power.Max, 0))
+		}
+		if s.Export.IsSet {
+			needed[allowance.Charge] = min(max(-load-s.Export.Power, 0), max(-s.getMinPower(), 0))
+		}
+		powers[slot], highest = needed, highest.Max(needed)
+	}
+	return highest
+}
+
+// AddLaterForced adds one direction of powers to LaterForced.
+func (l *SharedLimit) AddLaterForced(powers *ForcedPowers, direction int) {
+	if l.LaterForced == nil {
+		l.LaterForced = new(ForcedPowers)
+	}
+	for slot := range powers {
+		l.LaterForced[slot][direction] += powers[slot][direction]
+	}
+}
+
+// getForced returns the need of the forced sites at the given time.
+func (l *SharedLimit) getForced(at fleet.UnixMilli) (forced allowance.Powers) {
+	if l.LaterForced != nil {
+		forced = l.LaterForced[FindOutlookSlot(at)]
+	}
+	if at < l.ForcedUntil {
+		forced = forced.Max(l.Forced)
+	}
+	return forced
 }
 
 // limitFractions holds the parts of their rated power that a limit leaves its forced sites, and the others.
@@ -31,7 +78,7 @@ func (l *SharedLimit) getFractions(start, end fleet.UnixMilli) (fractions limitF
 	for side, power := range l.GetLowest(start, max(end, start+1)).Subtract(l.Held) {
 		part, forcedRating := float64(power)/float64(max(l.RatedPower, 1)), float64(l.ForcedRatedPower[side])
 		fractions.forced[side], fractions.other[side] = part, part
-		if forced := float64(min(l.Forced[side], power)); start < l.ForcedUntil && forced > part*forcedRating {
+		if forced := float64(min(l.getForced(start)[side], power)); forced > part*forcedRating {
 			fractions.forced[side] = forced / forcedRating
 			fractions.other[side] = (float64(power) - forced) / max(float64(l.RatedPower)-forcedRating, 1)
 		}

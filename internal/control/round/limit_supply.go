@@ -10,7 +10,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// forcedHorizon is the time for which the plan expects a site to need its present power for its import or export limit.
+// forcedHorizon is the time for which the plan expects a site to need its present power for its import or export limit,
+// whatever its forecast.
 const forcedHorizon = time.Hour
 
 // ceilingKey identifies a capability.Ceiling. The innermost limit determines the others.
@@ -24,6 +25,8 @@ type ceilingBuilder struct {
 	limits   map[string]*capability.SharedLimit
 	ceilings map[ceilingKey]*capability.Ceiling
 	now      units.UnixMilli
+	// laterForced is the buffer for one site.
+	laterForced capability.ForcedPowers
 }
 
 // addSite counts a site in its limits. supplied holds its element of the supply, if it has one.
@@ -55,8 +58,11 @@ func (b *ceilingBuilder) addSite(view *View, index units.SiteIndex, isUnanswered
 	key, forced := ceilingKey{innermost: book.Limits[limits[0]].Name}, getForcedPower(view.getConnectionRange(index))
 	if forced != (allowance.Powers{}) {
 		forced = forced.Min(allowance.ConvertRange(view.estimateUsableRange(index)))
+	}
+	highest := supplied[0].ForecastForcedPowers(&b.laterForced)
+	if needed := forced.Max(highest); needed != (allowance.Powers{}) {
 		for direction, part := range view.getLimitedPower(index) {
-			key.isForced[direction] = forced[direction] > part
+			key.isForced[direction] = needed[direction] > part
 		}
 	}
 	if b.ceilings[key] == nil {
@@ -73,6 +79,9 @@ func (b *ceilingBuilder) addSite(view *View, index units.SiteIndex, isUnanswered
 			if isForced {
 				limit.Forced[direction] += forced[direction]
 				limit.ForcedRatedPower[direction] -= supplied[0].Power.Min
+			}
+			if isForced && highest[direction] > 0 {
+				limit.AddLaterForced(&b.laterForced, direction)
 			}
 		}
 	}
