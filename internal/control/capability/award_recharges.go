@@ -36,7 +36,8 @@ func (f *Fleet) lacksFloorEnergy(scope int) bool {
 		for _, raise := range sum.Raises {
 			floor = max(floor, raise.Target)
 		}
-		if scopetree.Contains(scope, sum.Region) && sum.getEnergy() < float64(floor+sum.Power.Min.For(minExcludedRecharge)) {
+		if scopetree.Contains(scope, sum.Region) &&
+			sum.getEnergy() < float64(floor+sum.Power.Min.For(minExcludedRecharge)) {
 			return true
 		}
 	}
