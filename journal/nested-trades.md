@@ -48,3 +48,6 @@ From an unreachable one it now accepts what the other sites cannot hold for an h
 
 A nested scope beyond its reach saves a bound beside any outer signal, sale or call, at most twice a second, and each bound divides the spans of its settlement.
 A scope directly under the outermost target, without inner ones, still does so only beside an opposite claim.
+
+In three alternating runs on a quiet machine, `BenchmarkSplit` for 4,000 sites took 166 to 173 µs, and 146 to 159 µs before. For 100,000 sites it took 4.0 to 4.5 ms, and 3.8 to 4.1 ms before.
+The ranges of `BenchmarkAdjust`, `BenchmarkOrderBesideGroups`, `BenchmarkRegionalOrders` and `BenchmarkDivideFleetLimit` overlap. The larger `dispatch.Site` is the likely cause, which was not measured by itself.
