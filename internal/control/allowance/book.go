@@ -19,7 +19,12 @@ type SavedLimit struct {
 	SavedAt units.UnixMilli
 	Version lease.Version
 	Sharing Sharing
+	// LoweredAt is zero, or the result of GetLoweredAt of the limit that this one has replaced without lowering it.
+	LoweredAt units.UnixMilli
 }
+
+// GetLoweredAt returns the time of the newest change that has set or lowered the limit.
+func (l *SavedLimit) GetLoweredAt() units.UnixMilli { return cmp.Or(l.LoweredAt, l.SavedAt) }
 
 // Book holds the limits and the allowances. It is zero until the first limit.
 type Book struct {

@@ -145,6 +145,16 @@ func (l *Limit) GetLowest(start, end units.UnixMilli) Powers {
 	return lowest
 }
 
+// IsEverBelow reports whether the limit is below other at any time from start on.
+func (l *Limit) IsEverBelow(other *Limit, start units.UnixMilli) bool {
+	for step := range other.ListSteps(start, Never) {
+		if !step.Power.IsWithin(l.GetLowest(max(step.Start, start), step.End)) {
+			return true
+		}
+	}
+	return false
+}
+
 // GetFallback returns the bound of the sites without a lease. No message may reach them before any later step.
 func (l *Limit) GetFallback(now units.UnixMilli) Powers {
 	return l.Default.Min(l.GetLowest(now.Add(-CalendarGuard), Never))

@@ -32,6 +32,9 @@ func (s *State) FindLimit(name string) *allowance.SavedLimit {
 	return nil
 }
 
+// datesLoweredLimits reports whether a limit may have a LoweredAt.
+func (s *State) datesLoweredLimits() bool { return s.hasVersion7() }
+
 // setLimit changes no floor and no share, so it needs no evidence (G3).
 func (t *transaction) setLimit(change *Change, result *Result) *Refusal {
 	book, limit := &t.Limits, change.SetLimit
@@ -60,8 +63,13 @@ func (t *transaction) setLimit(change *Change, result *Result) *Refusal {
 		book.Limits = slices.Insert(book.Limits, index, allowance.SavedLimit{})
 	}
 	keepsSites := exists && book.Limits[index].Scope == limit.Scope
+	var loweredAt UnixMilli
+	if previous := &book.Limits[index]; keepsSites && t.datesLoweredLimits() &&
+		!limit.IsEverBelow(&previous.Limit, t.command.Time) {
+		loweredAt = previous.GetLoweredAt()
+	}
 	book.Limits[index] = allowance.SavedLimit{
-		Limit: *limit, Actor: change.Actor, SavedAt: t.command.Time, Version: t.Version,
+		Limit: *limit, Actor: change.Actor, SavedAt: t.command.Time, Version: t.Version, LoweredAt: loweredAt,
 	}
 	if limit.BoundsImport {
 		t.Economics.ImportBound.LimitName = limit.Name

@@ -29,6 +29,7 @@ var stepRules = map[stepRule]string{
 		Calendar.Time`,
 	stepKeeps: `Sites.FormerRegions.Until Sites.RetiredAt Sites.EnvelopeRaise.Until Sites.RecoveredRaise.Until
 		Raises.Open.ReadyBy Raises.Open.Until Stops.Open.SavedAt Limits.Limits.Steps. Limits.Limits.SavedAt
+		Limits.Limits.LoweredAt
 		Rebalance.StartedAt Rebalance.FinishedAt Results. Audit. Alarms. Economics.PastLoads. TelemetryDiscardedUntil
 		StoredReachBounds.
 		Credentials.TokenExpiresAt Tokens.ExpiresAt Orders.Closed. Schedules.Closed. Awards.Closed. Settlement.

@@ -35,8 +35,8 @@ func (l *leader) computeMaxScheduled(
 	for index := range l.State.Limits.Limits {
 		switch limit := &l.State.Limits.Limits[index]; {
 		case !limit.Scope.ContainsPath(path):
-			hasInnerLimit = hasInnerLimit || limit.SavedAt > admittedAt
-		case limit.SavedAt <= admittedAt:
+			hasInnerLimit = hasInnerLimit || limit.GetLoweredAt() > admittedAt
+		case limit.GetLoweredAt() <= admittedAt:
 			admitted = admitted.Min(limit.GetPower(command.Time))
 		default:
 			present = present.Min(limit.GetPower(command.Time))

@@ -119,6 +119,18 @@ func TestOppositeSchedulesCancelOnlyWhatALaterLimitLeaves(t *testing.T) {
 	require.Zero(t, getReach(), "reach after the limit is raised")
 }
 
+func TestOppositeSchedulesLoseNothingIfTheirLimitIsRaisedOrRepeated(t *testing.T) {
+	const power = 400 * units.Kilowatt
+	f := newLimitedGroups(t)
+	f.startOppositeSchedules(slices.Repeat([]units.Watts{power / 2, -power / 2}, 4)...)
+	for _, limit := range []units.Watts{testLimit, testLimit + testLimit/10} {
+		f.setLimit(limit, limit)
+		f.advanceTime(5 * time.Second)
+		require.Zero(t, f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).Physical.MaxScheduled)
+		require.Empty(t, f.State.Schedules.Risks)
+	}
+}
+
 // Group a has five sites of 200 kW, under a limit of 500 kW. Its sales add up to 800 kW, and so do its purchases.
 func TestOppositeSchedulesLoseOnlyWhatALaterChangeTakes(t *testing.T) {
 	const power = 400 * units.Kilowatt
