@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/device"
 )
@@ -118,4 +121,18 @@ func TestRestartWithoutContactReplacesOnlyALostStep(t *testing.T) {
 	noisy.offset = 0
 	f.advanceTime(15 * time.Second)
 	assertInRange(t, "charged energy", f.getTrueCharge()-before, 1, 400)
+}
+
+func TestKnownIssueSaggingChargeEndsADischargeEarly(t *testing.T) {
+	f := newInexactFixture(t, testFloor+20_000, -2)
+	noisy := &noisyDevice{Device: f.driver}
+	f.site.controller.regulator.device = noisy
+	for range 200 {
+		noisy.offset = -4_800 * units.WattHours(f.getTruePower()) / units.WattHours(testPower)
+		f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+		f.advanceTime(time.Second)
+	}
+	expectedfailure.Run(t, "true charge", func(t require.TestingT) {
+		require.Less(t, f.getTrueCharge(), f.site.controller.regulator.restLevel+1_000, "true charge")
+	})
 }
