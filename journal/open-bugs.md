@@ -15,7 +15,10 @@ corrected check. The files in [bugs/](bugs) keep their earlier titles and states
 | Seeds with awards that fail | [award-ranks](award-ranks.md#seeds), [capacity-awards](capacity-awards.md) |
 | `awards` 8057 fails on a precision, and 3109 is traced in part. | [A corrected check](bugs/checkers/order-that-cannot-offset-its-groups.md), [award-ranks](award-ranks.md#seeds) |
 | `mixed` seeds that fail without a fault. With inexact batteries, 33 and 78 fail too, and are not traced. | [mixed-profile](mixed-profile.md#results) |
-| `market` 70199 has no known cause. | [failing-seeds](failing-seeds.md#traces-at-8c6a65f9) |
+| `market` 70199 and `groups` 600216 and 600373 have no settled cause. `groups` 20026, 20184 and 20289 and `limits` 20140 still fail. | [failing-seeds](failing-seeds.md#traces-at-8c6a65f9) |
+| `minute` 501, 551, 696, 928, 1493, 700345, 700645 and 701030 fail, and 356 and 855 with `-large-fleet-rules`. So do three scripted tests with those rules. They are not traced. | [renewal-slack](renewal-slack.md) for the tests |
+| The simulation's first boot is not in doubt, unlike a real one, so `limits` 700173 fails G2 with `-large-fleet-rules`. | [failing-seeds](failing-seeds.md#with-the-rules-of-a-large-fleet) |
+| `awards` 8050 fails since opposite schedules lose what a later stop takes, which its check does not expect. 8053 fails the check of credits, and 8 and 15 that of settlement. Those three are not traced. | Nowhere else |
 | A lost clock step that goes unnoticed, and a cursor that repeats a lost site's readings | [settlement-after-a-recovery](settlement-after-a-recovery.md) |
 | The center does not keep up with a million synthetic sites | [million-on-several-machines](million-on-several-machines.md), [million-sites](million-sites.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |

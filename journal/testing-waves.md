@@ -20,3 +20,17 @@ in the fourth.
 
 OpenADR's limits needed three passes. Each found another way in which a payload stops counting as a limit. If a fourth finds more, the rule should
 change: a saved step ends only when the utility deletes its event or states a valid new value.
+
+## After the speed work (8c6a65f9)
+
+| Part | New finds | Caused by a fix | Fixed, wholly or in part | Open |
+| --- | ---: | ---: | ---: | ---: |
+| Core, against the promises, up to 21,000 sites | 1 | 1 | 1 | 0 |
+| Clients and connectors | 9 | 0 | 9 | 0 |
+| Operator's tools | 5 | 1 | 5 | 0 |
+| Fixes of inverters and recoveries | 5 | 4 | 5 | 0 |
+| Fixes of calls, trades and cuts | 4 | 4 | 4 | 0 |
+| Second fixes of inverters | 3 | 1 | 1 | 2 |
+
+The worst finds came from a SunSpec battery's measurement error, which no simulated battery had. Each of the two passes over the rest level exposed the next
+kind of inexact charge. The rule that the center counts the reading less the rest level is now [the open part](bugs/sites/inexact-charge-shortens-a-discharge.md).
