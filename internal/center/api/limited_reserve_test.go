@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // startCallableFixture has a commitment of 50 kWh, which site-0 holds.
@@ -41,7 +40,7 @@ func TestLimitedReserveIsShownAsUndeliverable(t *testing.T) {
 	require.EqualValues(t, 20_000, status.Callable)
 }
 
-func TestKnownIssueCallableReserveCountsTheLowestStepWithinTheCallDuration(t *testing.T) {
+func TestCallableReserveCountsTheLowestStepWithinTheCallDuration(t *testing.T) {
 	f := startCallableFixture(t)
 	getCallable := func(stepStart time.Duration) client.WattHours {
 		requireValue(f.operator.SetLimit(t.Context(), "feeder", client.LimitRequest{
@@ -51,8 +50,5 @@ func TestKnownIssueCallableReserveCountsTheLowestStepWithinTheCallDuration(t *te
 		return requireValue(f.operator.GetFleetStatus(t.Context()))(t).Callable
 	}
 	require.EqualValues(t, 50_000, getCallable(5*time.Hour), "before a step after the call duration")
-	callable := getCallable(2 * time.Hour)
-	expectedfailure.Run(t, "Should be zero", func(t require.TestingT) {
-		require.Zero(t, callable, "before a step within the call duration")
-	})
+	require.Zero(t, getCallable(2*time.Hour), "before a step within the call duration")
 }

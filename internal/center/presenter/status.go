@@ -21,7 +21,7 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 	for index, name := range state.Regions {
 		regions[index] = client.Region{Name: name, Totals: summary.scopes[index].Totals}
 	}
-	callable := min(ledger.ActiveCommitment, summary.fleet.releasableReserve)
+	callable := min(ledger.ActiveCommitment, summary.fleet.releasableReserve-view.SumUncallableReserve())
 	if split != "" && !state.Standby.AllowsCallInSplit { // No share is lowered (P4).
 		callable = 0
 	}

@@ -203,7 +203,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.Undeliverable += row.GetUndeliverable()
 	if row.Counted {
 		s.ConfirmedReserve += row.GetReserve()
-		s.releasableReserve += row.LimitReserve(view.GetCallableReserve(index))
+		s.releasableReserve += view.GetCallableReserve(index)
 		s.LeasedReserve += view.GetLeasedShare(index)
 	}
 	if hasLease {

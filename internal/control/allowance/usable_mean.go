@@ -10,6 +10,11 @@ import (
 // maxDropLead is the longest time before a drop of a limit from which the sites follow it.
 const maxDropLead = CalendarGuard + lease.AnchorTimeGuard + lease.ReportInterval
 
+// GetLowestUsable is GetLowest with the guards around the steps.
+func (l *Limit) GetLowestUsable(start, end units.UnixMilli) Powers {
+	return l.GetLowest(start.Add(-CalendarGuard), end.Add(maxDropLead))
+}
+
 // ListGuardedSteps returns the limit from start up to end without gaps, with the guards around its steps.
 func (l *Limit) ListGuardedSteps(start, end units.UnixMilli) (steps []Step) {
 	times := []units.UnixMilli{start, end}
@@ -22,7 +27,7 @@ func (l *Limit) ListGuardedSteps(start, end units.UnixMilli) (steps []Step) {
 	times = slices.Compact(times)
 	for position, to := range times[1:] {
 		from := times[position]
-		steps = append(steps, Step{from, to, l.GetLowest(from.Add(-CalendarGuard), to.Add(maxDropLead))})
+		steps = append(steps, Step{from, to, l.GetLowestUsable(from, to)})
 	}
 	return steps
 }
@@ -30,7 +35,7 @@ func (l *Limit) ListGuardedSteps(start, end units.UnixMilli) (steps []Step) {
 // ComputeUsableDischarge returns the mean of ListGuardedSteps for the limit at index, as far as its sites can use it.
 func (b *Book) ComputeUsableDischarge(index int, start, end units.UnixMilli) units.Watts {
 	limit := &b.Limits[index]
-	lowest := limit.GetLowest(start.Add(-CalendarGuard), end.Add(maxDropLead))[Discharge]
+	lowest := limit.GetLowestUsable(start, end)[Discharge]
 	mean := lowest
 	for _, step := range limit.ListGuardedSteps(start, end) {
 		above := max(min(step.Power[Discharge], b.index.limits[index].ratedPower)-lowest, 0)

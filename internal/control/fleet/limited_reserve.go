@@ -22,7 +22,8 @@ const (
 // SubtractsHeldAllowances reports whether each limit has an allowance.Sharing.
 func (s *State) SubtractsHeldAllowances() bool { return s.hasVersion7() }
 
-func (s *State) describeSharer(site units.SiteIndex) allowance.Sharer {
+// DescribeSharer returns the saved input of a Sharing for site, without its ReservePower.
+func (s *State) DescribeSharer(site units.SiteIndex) allowance.Sharer {
 	row := &s.Ledger.Rows[site]
 	return allowance.Sharer{
 		HasLease: row.State == escrow.Leased, CanTakeShare: row.Service == escrow.InService && !row.IsBlocked,
@@ -37,7 +38,7 @@ func (s *State) GetLimitedPower(
 	if !exists {
 		return allowance.UnlimitedPowers
 	}
-	return s.Limits.GetPart(position, s.describeSharer(site), now, getPower)
+	return s.Limits.GetPart(position, s.DescribeSharer(site), now, getPower)
 }
 
 // reviewDeliverableReserves is updateDeliverableReserves for all sites, with a new Sharing for each limit.
@@ -59,7 +60,7 @@ func (t *transaction) reviewDeliverableReserves() {
 func (t *transaction) updateSharing(limit int) {
 	duration := t.Standby.GetCallDuration()
 	t.Limits.UpdateSharing(limit, t.command.Time, func(site units.SiteIndex) allowance.Sharer {
-		sharer := t.describeSharer(site)
+		sharer := t.DescribeSharer(site)
 		sharer.ReservePower = t.Ledger.Rows[site].GetReserve().Over(duration)
 		return sharer
 	})

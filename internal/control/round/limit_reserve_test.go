@@ -88,3 +88,20 @@ func TestRaiseUnderAConstantLimitIsForecastAtThatLimit(t *testing.T) {
 	forecast := f.GetView(f.getTime()).ForecastRaise(&f.State.Raises.Open[0])
 	require.Equal(t, testRegionSize, forecast.LateCount)
 }
+
+func TestCallableReserveLeavesOutTheAllowancesOfSilentSitesBeforeTheirExpiry(t *testing.T) {
+	f, limit := newTightlyLimitedFleet(t)
+	sumCallable := func() (sum units.WattHours) {
+		view := f.GetView(f.getTime())
+		for site := range units.SiteIndex(len(view.Records)) {
+			sum += view.GetCallableReserve(site)
+		}
+		return sum - view.SumUncallableReserve()
+	}
+	f.placeScopeOrder("region-0", limit)
+	require.GreaterOrEqual(t, sumCallable(), testCommitment, "before the cut")
+	f.setCut(testRegionSize, true)
+	f.advanceTime(15 * time.Second)
+	require.GreaterOrEqual(t, f.State.Ledger.GetDeliverable(), testCommitment, "the leases still count")
+	require.Less(t, sumCallable()-f.State.Ledger.GetRegionDeliverable(0), testCommitment/100, "at the other sites")
+}
