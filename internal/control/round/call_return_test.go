@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -67,4 +68,24 @@ func TestCallSuspendsAnOrderForTheReleaseOfAnotherRegion(t *testing.T) {
 	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-1", Power: limitedPower}})
 	m.runFor(10 * time.Second)
 	require.True(t, m.State.Calls.Find(call.ID).SuspendsOrders)
+}
+
+// The limits leave only the full sites of region 0, whose shares can take no more whatever the trades discharge.
+func TestKnownIssueCallSuspendsNoFleetOrderThatSpendsOnlyChargeBeyondTheShareLimits(t *testing.T) {
+	m, limitedPower := newLimitedModel(t, 5)
+	call := *m.placeCall(fleet.CallRequest{Power: limitedPower / 4, Duration: time.Hour})
+	m.runFor(5 * time.Second)
+	for _, region := range []string{"region-1", "region-2", "region-3"} {
+		limit := newLimit(0, 0)
+		limit.SetLimit.Name, limit.SetLimit.Scope.Path = region, region
+		m.submitChange(limit)
+	}
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-0", Power: limitedPower / 2}})
+	m.runFor(10 * time.Second)
+	m.assertDischarge(t, 10*time.Second, call.Power+limitedPower/2)
+	m.placeOrder(limitedPower / 2)
+	m.runFor(10 * time.Second)
+	expectedfailure.Run(t, "Should be false", func(t require.TestingT) {
+		require.False(t, m.State.Calls.Find(call.ID).SuspendsOrders)
+	})
 }
