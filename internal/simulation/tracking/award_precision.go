@@ -67,9 +67,8 @@ func (f *Fleet) boundStepTimeError(t units.Instant) time.Duration {
 
 // awardError is the state of an award's scope while a value is in force.
 type awardError struct {
-	due                     PowerRange
-	power, value, tolerance units.Watts
-	isCurtailed             bool
+	due                                PowerRange
+	power, value, tolerance, curtailed units.Watts
 }
 
 // measureUnneededCarry returns the mean magnitude in window of the power that scope could carry for the targets around it,
@@ -77,7 +76,7 @@ type awardError struct {
 func (f *Fleet) measureUnneededCarry(scope *Scope, window Interval, sample awardError) units.Watts {
 	t := window.Start
 	outer, own := scope.FindOutermostActive(t), scope.FindTarget(t)
-	carried := own.addition.clamp(sample.power - own.Power)
+	carried := own.addition.clamp(sample.power - (own.Power - sample.curtailed))
 	if outer == nil || outer == scope || carried == 0 {
 		return 0
 	}
@@ -110,11 +109,11 @@ func (f *Fleet) addAwardError(outcome *AwardOutcome, scope *Scope, window Interv
 		own, value := &f.getRequested(t)[scope.index], sample.value.Abs()
 		isCharging := own.getLowerBesideCall(own.getBase(), idle).add(own[Award]).getHull().Low < 0
 		switch {
-		case isRunning && isCharging && !sample.isCurtailed:
+		case isRunning && isCharging && sample.curtailed == 0:
 			probable, possible = value, newPoint(value)
 		case !isRunning || sample.power > sample.due.High && f.isCallCatchingUp(t): // The center has raised the target.
 			possible = possible.include(0).include(value)
-		case isCharging || sample.isCurtailed || probable > sample.tolerance || value <= 2*sample.tolerance,
+		case isCharging || sample.curtailed != 0 || probable > sample.tolerance || value <= 2*sample.tolerance,
 			sample.due.Low < sample.due.High: // A region's part of the call is unknown.
 			possible = possible.include(value)
 		}

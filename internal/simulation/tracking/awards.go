@@ -212,13 +212,7 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 			f.holdsDemandLimits(scope, s, due, f.computeLimits(scope, t, f.findTargetAge(scope, t, t)))
 		for part, power := range scope.IteratePower(step) {
 			if !signal.mayBeIdle {
-				sample := awardError{
-					due:         due,
-					power:       power,
-					value:       value,
-					tolerance:   tolerance,
-					isCurtailed: curtailed != 0,
-				}
+				sample := awardError{due: due, power: power, value: value, tolerance: tolerance, curtailed: curtailed}
 				errorWh := f.addAwardError(&outcome, scope, part, sample)
 				if s != nil && !s.isEvident() {
 					outcome.HiddenWh += errorWh

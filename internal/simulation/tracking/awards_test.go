@@ -131,6 +131,23 @@ func TestCarriedPowerIsAnErrorOnlyOnceAndOnlyAsFarAsNoTradeNeedsIt(t *testing.T)
 	}
 }
 
+// The north's order of 3,000 W is curtailed to 1,000 W beside its value of 8,000 W. The south delivers the fleet's purchase.
+func TestStatedCurtailmentIsNoCarriedPower(t *testing.T) {
+	for northPower, expected := range map[units.Watts]float64{9000: 1, 8000: 0.875, 7000: 0.75} {
+		value := newClaim("north", Award, 8000, 1, 30)
+		award := &CapacityAward{
+			ID: 1, Region: "north", Up: 8000, Duration: time.Hour,
+			Request: value.Request, Start: value.Start, End: value.End,
+			Values: []Claim{value}, Curtailments: []Step{{getInstant(1), 2000}},
+		}
+		claims := append(award.ListClaims(), newClaim("", Sale, -4000, 1, 30), newClaim("north", Order, 3000, 1, 30))
+		fleet := newRegionalFleet(claims, northPower, -4000)
+		fleet.Awards = []*CapacityAward{award}
+		outcome := fleet.MeasureAward(fleet.Evaluate(), award, Interval{End: Never})
+		assert.InDelta(t, expected, outcome.GetPrecision(), 0.001, "with the north at %d W", northPower)
+	}
+}
+
 func TestSaleYieldsAllItsPowerBesideAPurchase(t *testing.T) {
 	sale, purchase := newClaim("", Sale, 500, 1, 30), newClaim("", Sale, -400, 1, 30)
 	sale.ID, purchase.ID = 1, 2
