@@ -70,8 +70,9 @@ func (s *callSupply) canTradeBesideRelease(margin time.Duration) bool {
 			fleetPower += power
 		}
 	}
-	needsSparePower, sparePower := fleetPower > 0, -s.power-fleetPower
+	needsSparePower, sparePower := false, -s.power-fleetPower
 	for _, region := range regions {
+		needsSparePower = needsSparePower || fleetPower > 0 && region.spendsReturnableCharge
 		if region.tradedPower > 0 && region.spendsReturnableCharge {
 			if region.tradedPower > region.sustainedPower {
 				return false

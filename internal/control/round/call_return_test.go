@@ -9,7 +9,6 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -71,7 +70,7 @@ func TestCallSuspendsAnOrderForTheReleaseOfAnotherRegion(t *testing.T) {
 }
 
 // The limits leave only the full sites of region 0, whose shares can take no more whatever the trades discharge.
-func TestKnownIssueCallSuspendsNoFleetOrderThatSpendsOnlyChargeBeyondTheShareLimits(t *testing.T) {
+func TestCallSuspendsNoFleetOrderThatSpendsOnlyChargeBeyondTheShareLimits(t *testing.T) {
 	m, limitedPower := newLimitedModel(t, 5)
 	call := *m.placeCall(fleet.CallRequest{Power: limitedPower / 4, Duration: time.Hour})
 	m.runFor(5 * time.Second)
@@ -85,7 +84,6 @@ func TestKnownIssueCallSuspendsNoFleetOrderThatSpendsOnlyChargeBeyondTheShareLim
 	m.assertDischarge(t, 10*time.Second, call.Power+limitedPower/2)
 	m.placeOrder(limitedPower / 2)
 	m.runFor(10 * time.Second)
-	expectedfailure.Run(t, "Should be false", func(t require.TestingT) {
-		require.False(t, m.State.Calls.Find(call.ID).SuspendsOrders)
-	})
+	require.False(t, m.State.Calls.Find(call.ID).SuspendsOrders)
+	m.assertDischarge(t, time.Minute, call.Power+limitedPower/2)
 }
