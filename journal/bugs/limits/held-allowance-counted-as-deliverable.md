@@ -8,4 +8,4 @@
 
 **Tests.** `TestDeliverableReserveLeavesOutTheAllowancesOfSilentSites`, `TestDeliverableReserveLeavesOutTheAllowanceOfARetiredSite`.
 
-**Cost.** Each voter reviews the limited sites once a second, or each 100 µs for each site and limit if that is longer. A silent site counts as held from its lease's expiry, so for a call duration of a minute the figure is too high until then.
+**Cost.** Each voter reviews the limited sites once a second, or each 100 µs for each site and limit if that is longer. In the ledger, a silent site counts as held from its lease's expiry. The status [does not wait for that](callable-reserve-counts-mean-of-limit.md).
