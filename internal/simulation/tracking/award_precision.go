@@ -86,11 +86,27 @@ func (f *Fleet) measureUnneededCarry(scope *Scope, window Interval, sample award
 			due += f.computeUnreachablePower(other, t)
 		}
 	}
+	for _, around := range scope.ancestors {
+		if around != outer && f.getRequested(t).hasOrder(around) && !f.getRequested(t).hasOrder(outer) {
+			due += f.computeUnreachableOffset(around, t)
+		}
+	}
 	var energy float64
 	for part, power := range outer.IteratePower(window) {
 		energy += float64(units.LimitAmount(power-due-ownError, carried).Abs()) * part.getDuration().Hours()
 	}
 	return units.Watts(energy / max(window.getDuration(), 1).Hours())
+}
+
+// computeUnreachableOffset returns the error of the order of scope at t that its sites without an inner target cannot
+// avoid. They alone deliver it (D4), so that error is no surplus of the power that an inner target carries.
+func (f *Fleet) computeUnreachableOffset(scope *Scope, t units.Instant) units.Watts {
+	power, heldRegions := scope.FindTarget(t).Power, map[string]bool{}
+	for _, inner := range scope.listActiveInner(t) {
+		power, heldRegions[inner.Region] = power-inner.FindTarget(t).Power, true
+	}
+	reach := f.sumSiteLimits(scope, limitsQuery{t, f.findTargetAge(scope, t, t)}, heldRegions).active.correctable
+	return reach.include(0).clamp(power) - power
 }
 
 // addAwardError adds the error of sample in window to outcome, and returns it. The error of an award that a call

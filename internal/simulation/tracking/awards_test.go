@@ -148,6 +148,28 @@ func TestStatedCurtailmentIsNoCarriedPower(t *testing.T) {
 	}
 }
 
+// The group carries the fleet's sale of 2,000 W. The north's other site rests, although its order asks for -8,000 W there.
+func TestOnlyAnOffsetThatAnOrderCannotReachLeavesCarriedPowerNeeded(t *testing.T) {
+	for lowestPower, expected := range map[units.Watts]float64{0: 1, -1000: 0.875, -8000: 0.75} {
+		value := newClaim("north/a", Award, 8000, 1, 30)
+		award := &CapacityAward{
+			ID: 1, Region: "north/a", Up: 8000, Duration: time.Hour,
+			Request: value.Request, Start: value.Start, End: value.End, Values: []Claim{value},
+		}
+		fleet := newFleet(nil, [2]float64{0, 10_000})
+		fleet.End, fleet.Sites, fleet.Awards = getInstant(11), nil, []*CapacityAward{award}
+		addScope := func(region string, state SiteState) {
+			fleet.Scopes = append(fleet.Scopes, &Scope{Region: region, Power: []Step{{0, 10_000}}})
+			fleet.Sites = append(fleet.Sites, Site{Region: region, GetState: func(units.Instant) SiteState { return state }})
+		}
+		addScope("north", SiteState{Range: PowerRange{lowestPower, 0}, IsLeased: true})
+		addScope("north/a", SiteState{Power: 10_000, Range: PowerRange{0, 10_000}, IsLeased: true})
+		fleet.SetClaims(append(award.ListClaims(), newClaim("", Sale, 2000, 1, 30), newClaim("north", Order, 0, 1, 30)))
+		outcome := fleet.MeasureAward(fleet.Evaluate(), award, Interval{End: Never})
+		assert.InDelta(t, expected, outcome.GetPrecision(), 0.001, "with a lowest power of %d W", lowestPower)
+	}
+}
+
 func TestSaleYieldsAllItsPowerBesideAPurchase(t *testing.T) {
 	sale, purchase := newClaim("", Sale, 500, 1, 30), newClaim("", Sale, -400, 1, 30)
 	sale.ID, purchase.ID = 1, 2
