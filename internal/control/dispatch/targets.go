@@ -36,6 +36,8 @@ type Target struct {
 	// With LimitsCarried, the scope delivers only MaxCarried of the OnTop of the targets around it. It contains zero.
 	LimitsCarried bool
 	MaxCarried    lease.PowerRange
+	// FixedCarried is the part of Power that has been moved here from the OnTop of a target around the scope.
+	FixedCarried units.Watts
 	// Compensation is set for an order that may replace only a part of what the inner targets lack.
 	Compensation CompensationBound
 }

@@ -18,6 +18,9 @@ type Capacity struct {
 	// LimitsCarried and MaxCarried are those of the dispatch.Target of its scope.
 	LimitsCarried bool
 	MaxCarried    lease.PowerRange
+	// FixedCarried is a part of the schedules of FixedCarriedScope that the award's sites deliver under any value.
+	FixedCarried      units.Watts
+	FixedCarriedScope int
 	// IsWithheld marks the claim without power that stands for a Withholding of the award.
 	IsWithheld bool
 	// Restoration is the part of the base that returns the energy which the signal has moved.

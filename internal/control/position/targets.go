@@ -205,7 +205,33 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 			targets[parent].Optional += target.Optional
 		}
 	}
+	for _, due := range served {
+		if claim := &active[due.index]; claim.Capacity.FixedCarried != 0 {
+			moveFixedCarried(targets, claim)
+		}
+	}
 	return targets
+}
+
+// moveFixedCarried moves the FixedCarried of award from the OnTop that it serves into the targets down to its scope.
+func moveFixedCarried(targets []dispatch.Target, award *Claim) {
+	outer := dispatch.FindTarget(targets, award.Capacity.FixedCarriedScope)
+	if outer == nil {
+		return
+	}
+	power := units.LimitAmount(award.Capacity.FixedCarried, outer.OnTop)
+	outer.OnTop -= power
+	for index := range targets {
+		target := &targets[index]
+		if target == outer || !scopetree.Contains(outer.Region, target.Region) ||
+			!scopetree.Contains(target.Region, award.Scope) {
+			continue
+		}
+		target.Power, target.FixedCarried, target.IsIdle = target.Power+power, target.FixedCarried+power, false
+		if target.Region == award.Scope && len(dispatch.ListChildren(targets, award.Scope)) > 0 {
+			target.OnTop += power
+		}
+	}
 }
 
 // isOnlyUnderSignals reports whether served has a signal around scope, and no other claim that scope may carry.

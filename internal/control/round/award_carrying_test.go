@@ -1,31 +1,45 @@
 package round
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// The sale needs the sites of the award. Under an order of their region they carry nothing, or they would offset its values.
-func TestKnownIssueLaterOrderAroundAnAwardLeavesAnOuterSaleItsPower(t *testing.T) {
+// The sale needs the sites of the award, whose values the order offsets at the third site of their region.
+func TestLaterOrderAroundAnAwardLeavesAnOuterSaleItsPower(t *testing.T) {
 	t.Parallel()
-	m := newTightModel(200 * units.KilowattHour)
-	updates := []fleet.GroupUpdate{{Site: "site-0", Group: "a"}, {Site: "site-1", Group: "a"}}
-	m.submitChange(fleet.Change{SetGroups: updates})
-	m.runFor(10 * time.Second)
-	require.Nil(t, m.submitAward("region-0/a", 0, time.Hour, testAwardPower/10))
-	power := m.sumPower((*modelSite).getRatedPower) * 85 / 100
-	require.Nil(t, m.awaitRefusal(newBlockSale("sale", m.getTime().Wall, 5*time.Minute, power)))
-	m.runFor(5 * time.Second)
-	require.InEpsilon(t, power.KW(), m.getFleetPower().KW(), 0.01, "power before the order")
-	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-0"}})
-	m.runFor(5 * time.Second)
-	expectedfailure.Run(t, "power beside the order", func(t require.TestingT) {
-		require.InEpsilon(t, power.KW(), m.getFleetPower().KW(), 0.01, "power beside the order")
-	})
+	const awardPower = testAwardPower / 10
+	for _, order := range []units.Watts{0, 20 * units.Kilowatt, -20 * units.Kilowatt} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			m := newTightModel(200 * units.KilowattHour)
+			updates := []fleet.GroupUpdate{{Site: "site-0", Group: "a"}, {Site: "site-1", Group: "a"}}
+			m.submitChange(fleet.Change{SetGroups: updates})
+			m.runFor(10 * time.Second)
+			require.Nil(t, m.submitAward("region-0/a", 0, time.Hour, awardPower))
+			power := m.sumPower((*modelSite).getRatedPower) * 85 / 100
+			require.Nil(t, m.awaitRefusal(newBlockSale("sale", m.getTime().Wall, 5*time.Minute, power)))
+			m.runFor(5 * time.Second)
+			m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-0", Power: order}})
+			m.runFor(5 * time.Second)
+			getAwardPower := func() units.Watts { return m.sites[0].getPower() + m.sites[1].getPower() }
+			carried := getAwardPower()
+			for _, value := range []units.Watts{0, awardPower, -awardPower, awardPower / 2} {
+				m.sendAwardValue(value)
+				m.runFor(8 * time.Second)
+				require.InEpsilon(t, (power + order).KW(), m.getFleetPower().KW(), 0.01, "fleet at %v", value)
+				require.InDelta(t, value.KW(), (getAwardPower() - carried).KW(), 1, "response to %v", value)
+			}
+			require.Empty(t, m.State.Schedules.Risks)
+			require.Empty(t, m.getAward().Curtailments)
+			require.InDelta(t, order.KW(), m.State.Orders.Open[0].Run.GetMeanPower().KW(), 2, "power of the order")
+			records := m.sumAwardRecords()
+			require.Greater(t, records.GetPrecision(), 0.85)
+		})
+	}
 }

@@ -27,7 +27,8 @@ func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.U
 		if !slices.Contains(awardScopes, scope) {
 			before := slices.Clone(active)
 			f.curtailBandedPower(active, scope, at, true)
-			position.CurtailOnTop(active, scope, f.computeExcessPower(active, scope))
+			excess := f.computeExcessPower(active, scope)
+			position.CurtailOnTop(active, scope, excess-f.assignFixedCarried(active, scope, excess))
 			f.curtailForCall(active, scope)
 			if slices.Equal(before, active) {
 				continue

@@ -263,7 +263,7 @@ func (c *claimInterval) setCurtailments(served []dispatch.Target) {
 	}
 	for index := range served {
 		if scope := c.byScope[served[index].Region]; scope != nil {
-			difference := served[index].Power - scope.target.Power
+			difference := served[index].Power - served[index].FixedCarried - scope.target.Power
 			addCurtailment(scope, difference)
 			addCurtailment(scope.parent, -difference)
 		}

@@ -117,7 +117,7 @@ func (r *targetReaches) computeReach(index int) *targetReach {
 	}
 	var servedPower units.Watts
 	if served := dispatch.FindTarget(r.dispatch.intervals[0].Targets, target.Region); served != nil {
-		servedPower = served.Power
+		servedPower = served.Power - served.FixedCarried
 	}
 	if curtailed := units.LimitAmount(servedPower, target.Power); curtailed != target.Power {
 		result.PowerRange = result.ClampRange(lease.PowerRange{}.Extend(curtailed))
