@@ -1,13 +1,13 @@
 package round
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -15,14 +15,19 @@ import (
 func TestLaterOrderAroundAnAwardLeavesAnOuterSaleItsPower(t *testing.T) {
 	t.Parallel()
 	const awardPower = testAwardPower / 10
-	for _, order := range []units.Watts{0, 20 * units.Kilowatt, -20 * units.Kilowatt} {
-		t.Run(fmt.Sprint(order), func(t *testing.T) {
-			m := newTightModel(200 * units.KilowattHour)
+	for name, test := range map[string]struct{ order, salePercent units.Watts }{
+		"rest":      {0, 85},
+		"discharge": {20 * units.Kilowatt, 85},
+		"charge":    {-20 * units.Kilowatt, 85},
+		"purchase":  {20 * units.Kilowatt, -85},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, order := newTightModel(200*units.KilowattHour), test.order
 			updates := []fleet.GroupUpdate{{Site: "site-0", Group: "a"}, {Site: "site-1", Group: "a"}}
 			m.submitChange(fleet.Change{SetGroups: updates})
 			m.runFor(10 * time.Second)
 			require.Nil(t, m.submitAward("region-0/a", 0, time.Hour, awardPower))
-			power := m.sumPower((*modelSite).getRatedPower) * 85 / 100
+			power := m.sumPower((*modelSite).getRatedPower) * test.salePercent / 100
 			require.Nil(t, m.awaitRefusal(newBlockSale("sale", m.getTime().Wall, 5*time.Minute, power)))
 			m.runFor(5 * time.Second)
 			m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-0", Power: order}})
@@ -42,4 +47,20 @@ func TestLaterOrderAroundAnAwardLeavesAnOuterSaleItsPower(t *testing.T) {
 			require.Greater(t, records.GetPrecision(), 0.85)
 		})
 	}
+}
+
+func TestAwardCarriesAnOuterSaleUnderAnOrderAndALimit(t *testing.T) {
+	const held, carried = 50 * units.Kilowatt, 200 * units.Kilowatt
+	f := newLimitedGroups(t)
+	f.startGroupAward(held, held)
+	f.startScopeSale("", (testRegionCount-1)*testRegionSize*testRatedPower+carried, time.Second)
+	f.assertOutcome(newStop(scopetree.Scope{Path: groupPathB}, "inspection"), "")
+	f.placeScopeOrder("region-0", 0)
+	f.advanceTime(10 * time.Second)
+	f.requireGroupPowers(t, 200, 0)
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Award: testAwardName, Power: held, Timeout: 10 * time.Second,
+	}}, "")
+	f.advanceTime(time.Second)
+	f.requireGroupPowers(t, 250, 0)
 }

@@ -37,7 +37,8 @@ func computeUncallableReserve(v *View) (sum uncallableReserve) {
 		site := book.Rows[position].Site
 		if reserve := v.GetCallableReserve(site); reserve > 0 {
 			power := book.GetPart(position, describeSharer(site), now, getLowest)[allowance.Discharge]
-			sum += uncallableReserve(reserve - min(v.State.Ledger.Rows[site].LimitReserve(reserve), power.For(duration)))
+			callable := min(v.State.Ledger.Rows[site].LimitReserve(reserve), power.For(duration))
+			sum += uncallableReserve(reserve - callable)
 		}
 	}
 	return sum

@@ -160,7 +160,8 @@ func TestOnlyAnOffsetThatAnOrderCannotReachLeavesCarriedPowerNeeded(t *testing.T
 		fleet.End, fleet.Sites, fleet.Awards = getInstant(11), nil, []*CapacityAward{award}
 		addScope := func(region string, state SiteState) {
 			fleet.Scopes = append(fleet.Scopes, &Scope{Region: region, Power: []Step{{0, 10_000}}})
-			fleet.Sites = append(fleet.Sites, Site{Region: region, GetState: func(units.Instant) SiteState { return state }})
+			getState := func(units.Instant) SiteState { return state }
+			fleet.Sites = append(fleet.Sites, Site{Region: region, GetState: getState})
 		}
 		addScope("north", SiteState{Range: PowerRange{lowestPower, 0}, IsLeased: true})
 		addScope("north/a", SiteState{Power: 10_000, Range: PowerRange{0, 10_000}, IsLeased: true})
