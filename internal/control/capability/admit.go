@@ -143,7 +143,9 @@ func (f *Fleet) findUnreachableInterval(request Sale) *shortfall {
 	hasPower := func(interval fleet.ScheduleInterval) bool { return interval.Power != 0 }
 	index := slices.IndexFunc(request.Intervals, hasPower)
 	canRun := func(sum cohort) bool { return !sum.OnlyRecharges && scopetree.Contains(request.Scope, sum.Region) }
-	if request.ID != 0 || request.award != nil || index < 0 || slices.ContainsFunc(f.cohorts, canRun) {
+	isInScope := func(scope int) bool { return scopetree.Contains(request.Scope, scope) }
+	if request.ID != 0 || request.award != nil || index < 0 || slices.ContainsFunc(f.cohorts, canRun) ||
+		slices.ContainsFunc(f.SilentScopes, isInScope) {
 		return nil
 	}
 	return &shortfall{at: request.Intervals[index].Start, missing: request.Intervals[index].Power}

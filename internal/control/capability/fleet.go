@@ -37,6 +37,8 @@ const (
 type Fleet struct {
 	*Supply
 	Position position.Position
+	// SilentScopes holds the innermost scopes of the sites that Supply lacks only for a silence within their leases.
+	SilentScopes []int
 	// SkipsAllowances saves ComputeReservation most of its time, for a caller that has no sold energy to protect.
 	SkipsAllowances bool
 	// PreviousWithholdings are those that dispatch follows until ComputeReservation returns.

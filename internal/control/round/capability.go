@@ -1,6 +1,7 @@
 package round
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type supplyReading struct {
 	revision uint64
 	// needsSilentShares is set if the commitment is not covered without the shares of silent sites.
 	needsSilentShares bool
+	// silentScopes is the capability.Fleet.SilentScopes of supply.
+	silentScopes []int
 }
 
 // VisitSites calls visit for every site. read must call its argument with a view under the replica's lock. No call
@@ -86,11 +89,15 @@ func readCapability(
 		sites := make([]capability.Site, 0, siteCount)
 		var silentReserve units.WattHours
 		var ceilings ceilingBuilder
+		silentScopes := map[int]bool{}
 		VisitSites(read, func(view *View, index units.SiteIndex) {
 			_, isUnanswered := slices.BinarySearch(unanswered, index)
 			previousCount := len(sites)
 			if !isUnanswered {
 				sites = view.appendSupply(sites, index, yield)
+			}
+			if len(sites) == previousCount && view.mayReturnToSupply(index, isUnanswered) {
+				silentScopes[view.State.GetNextScope(index)] = true
 			}
 			if len(view.State.Limits.Limits) > 0 {
 				ceilings.addSite(view, index, isUnanswered, sites[previousCount:])
@@ -118,8 +125,11 @@ func readCapability(
 			}
 		}
 		reading.supply = capability.NewZonedSupply(sites, reserve, zones)
+		reading.silentScopes = slices.Sorted(maps.Keys(silentScopes))
 	}
-	return ReadPosition(read, reading.supply.Share()), reading
+	inputs := ReadPosition(read, reading.supply.Share())
+	inputs.SilentScopes = reading.silentScopes
+	return inputs, reading
 }
 
 // ReadPosition is ReadCapability with the supply of an earlier call, whose result is no longer in use.
@@ -195,6 +205,13 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		})
 	}
 	return append(sites, site)
+}
+
+// mayReturnToSupply reports whether a site is silent within its lease, and could be dispatched otherwise.
+func (v *View) mayReturnToSupply(index units.SiteIndex, isUnanswered bool) bool {
+	row := &v.State.Ledger.Rows[index]
+	return (isUnanswered || !v.Records[index].IsReachable(v.Now)) && row.State == escrow.Leased && !row.IsBlocked &&
+		row.Service == escrow.InService
 }
 
 // staysInContact is false for a silent site, and for a revoked one whose connection has yet to close.
