@@ -73,7 +73,8 @@ func (l *leader) listBlockingLimits(command *fleet.Command) []blockingLimit {
 		passed := sum.reach.Min(limit.GetPower(command.Time))
 		if passed != sum.reach {
 			blocked := sum.reach.Subtract(passed)
-			cache.limits = append(cache.limits, blockingLimit{limit.Scope, sum.siteScope, blocked, limit.GetLoweredAt()})
+			loweredAt := limit.GetLoweredAt()
+			cache.limits = append(cache.limits, blockingLimit{limit.Scope, sum.siteScope, blocked, loweredAt})
 		}
 		if len(sum.enclosing) > 1 {
 			sums[sum.enclosing[1]].reach = sums[sum.enclosing[1]].reach.Add(passed)
